@@ -34,9 +34,7 @@ func TestReloadStartsOnlyIfItFitsTheDisks(t *testing.T) {
 	require.NoError(t, err)
 	options := follow.Options{Source: follow.Cluster{Endpoints: []string{source.ClientURL}}, WorkDirectory: t.TempDir(), Plan: plan}
 	members := target.GetMembers()
-	for _, member := range members {
-		options.Target.Endpoints = append(options.Target.Endpoints, member.ClientURL)
-	}
+	options.Target.Endpoints = []string{members[0].ClientURL}
 	copySource := func() error {
 		ctx, cancel := context.WithCancel(target.newContext())
 		defer cancel()
@@ -57,7 +55,7 @@ func TestReloadStartsOnlyIfItFitsTheDisks(t *testing.T) {
 	writer.requirePuts(newKeyCount)
 	writer.compactPhysically()
 
-	// The values fit the free space, but not beside the margin. The command's first endpoint has room.
+	// The values fit the free space, but not beside the margin. The command's only endpoint has room.
 	for _, member := range members[1:] {
 		target.extendFiller(member, target.getFreeBytes(member)-newKeyCount*valueSizeBytes-2<<20)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -40,7 +41,12 @@ func (c *copier) reloadSnapshot(ctx context.Context, file snapshotFile) error {
 	if baseRevision > file.Revision {
 		return errSnapshotOutdated
 	}
-	fitsBesideOldKeys, err := c.checkReloadSpace(ctx, file)
+	// A target that is loading has no complete revision that a refusal would keep.
+	members, err := c.target.readMemberSpaces(ctx, c.status.Phase != changes.Loading)
+	if err != nil {
+		return err
+	}
+	fitsBesideOldKeys, err := c.checkReloadSpace(ctx, file, members)
 	if err != nil {
 		return err
 	}
@@ -51,7 +57,7 @@ func (c *copier) reloadSnapshot(ctx context.Context, file snapshotFile) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkReloadDisk(ctx, file, deletionBytes); err != nil {
+	if err := c.checkReloadDisk(ctx, file, deletionBytes, members); err != nil {
 		return err
 	}
 	if err := c.keepSnapshot(file.path); err != nil {
@@ -88,22 +94,26 @@ func (c *copier) sendReloadDeletions(ctx context.Context, deletions *spool) erro
 	return nil
 }
 
-// checkReloadSpace returns an error if the target has no room for the contents of file. Otherwise it reports whether they also fit beside the target's.
-func (c *copier) checkReloadSpace(ctx context.Context, file snapshotFile) (fitsBesideOldKeys bool, _ error) {
-	usage, err := callUnary(ctx, c.target, func(ctx context.Context, member *grpc.ClientConn) (*pb.StatusResponse, error) {
-		alarms, err := pb.NewMaintenanceClient(member).Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
-		if err != nil {
-			return nil, err
-		} else if slices.ContainsFunc(alarms.Alarms, func(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_NOSPACE }) {
-			return nil, errors.New("database space exceeded: the target has a NOSPACE alarm; give it more space, and run `etcdctl alarm disarm`")
-		}
-		return pb.NewMaintenanceClient(member).Status(ctx, &pb.StatusRequest{})
+// checkReloadSpace returns an error if one of members has no room for the contents of file. Otherwise it reports whether they also fit beside the target's.
+func (c *copier) checkReloadSpace(ctx context.Context, file snapshotFile, members []memberSpace) (fitsBesideOldKeys bool, _ error) {
+	alarms, err := callUnary(ctx, c.target, func(ctx context.Context, member *grpc.ClientConn) (*pb.AlarmResponse, error) {
+		return pb.NewMaintenanceClient(member).Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
 	})
 	if err != nil {
 		return false, err
 	}
+	quotaBytes, freeBytes := int64(math.MaxInt64), int64(math.MaxInt64)
+	for _, member := range members {
+		quotaBytes, freeBytes = min(quotaBytes, member.usage.DbSizeQuota), min(freeBytes, member.usage.DbSizeQuota-member.usage.DbSize)
+	}
+	hasAlarm := slices.ContainsFunc(alarms.Alarms, func(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_NOSPACE })
+	if hasAlarm && c.status.Phase != changes.Loading {
+		return false, errors.New("database space exceeded: the target has a NOSPACE alarm; give it more space, and run `etcdctl alarm disarm`")
+	} else if hasAlarm {
+		// The tombstones of the interrupted reload may have raised it, so this one must compact them and disarm it.
+		freeBytes = -1
+	}
 	// The file is larger than what a quota counts for its contents.
-	freeBytes := usage.DbSizeQuota - usage.DbSize
 	if info, err := os.Stat(file.path); err != nil || info.Size() <= freeBytes {
 		return true, err
 	}
@@ -119,12 +129,12 @@ func (c *copier) checkReloadSpace(ctx context.Context, file snapshotFile) (fitsB
 		}
 		return context.Cause(ctx)
 	})
-	if err == nil && totalBytes > usage.DbSizeQuota {
+	if err == nil && totalBytes > quotaBytes {
 		err = fmt.Errorf("database space exceeded: the source's snapshot needs %s, and the target's quota or disk allows %s; the target stays at revision %d",
-			humanize.IBytes(uint64(totalBytes)), humanize.IBytes(uint64(usage.DbSizeQuota)), c.lastRevision)
+			humanize.IBytes(uint64(totalBytes)), humanize.IBytes(uint64(quotaBytes)), c.lastRevision)
 	}
 	// The other half is for the deletions, and for the batches in flight.
-	return addedBytes <= freeBytes/2, err
+	return 2*addedBytes <= freeBytes, err
 }
 
 // keepSnapshot moves the file at path to getReloadPath, durably.

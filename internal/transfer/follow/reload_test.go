@@ -43,9 +43,12 @@ func describeKeys(t *testing.T, client *clientv3.Client, revision int64) (descri
 
 // beginTargetSnapshot sends the first batch of a reload.
 func (p *clusterPair) beginTargetSnapshot() {
+	p.appendTargetBatch(changes.Batch(nil).Append(changes.Change{Kind: changes.BeginSnapshot}))
+}
+
+func (p *clusterPair) appendTargetBatch(batch changes.Batch) {
 	status := p.readTargetStatus()
-	request := changes.Request{Header: changes.Header{Action: changes.AppendBatch, Session: status.Session, BatchIndex: status.BatchCount}}
-	request.Batch = request.Batch.Append(changes.Change{Kind: changes.BeginSnapshot})
+	request := changes.Request{Header: changes.Header{Action: changes.AppendBatch, Session: status.Session, BatchIndex: status.BatchCount}, Batch: batch}
 	require.NoError(p.t, getError(sendRequest(p.t, p.targetClient, request)))
 }
 
@@ -191,10 +194,12 @@ func TestReloadFreesTheQuotaOfItsTombstones(t *testing.T) {
 
 // raiseSpaceAlarmInReload acts like a member that measures its data between the deletions and their compaction.
 func (p *clusterPair) raiseSpaceAlarmInReload() {
-	p.options = p.getOptionsWithHook("loading the snapshot", func() {
-		request := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}
-		require.NoError(p.t, getError(pb.NewMaintenanceClient(p.targetClient.ActiveConnection()).Alarm(p.t.Context(), request)))
-	})
+	p.options = p.getOptionsWithHook("loading the snapshot", p.raiseSpaceAlarm)
+}
+
+func (p *clusterPair) raiseSpaceAlarm() {
+	request := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}
+	require.NoError(p.t, getError(pb.NewMaintenanceClient(p.targetClient.ActiveConnection()).Alarm(p.t.Context(), request)))
 }
 
 func TestReloadFreesTombstonesThatExceedItsAddedKeys(t *testing.T) {
@@ -228,6 +233,51 @@ func TestReloadDisarmsTheAlarmOfItsTombstones(t *testing.T) {
 	p.followUntil("following the source")
 	require.Equal(t, describeKeys(t, p.sourceClient, last), describeKeys(t, p.targetClient, last))
 	require.Empty(t, listAlarms(t, p.targetClient))
+}
+
+func TestResumedReloadDisarmsTheAlarmOfItsTombstones(t *testing.T) {
+	t.Parallel()
+	p := newClusterPair(t, membertest.StartCluster(t, 1)[0], membertest.StartCluster(t, 1, "--quota-backend-bytes=1300000")[0])
+	putRandomValues(t, p.sourceClient, "old/", 10, 1)
+	p.followUntil("following the source")
+	require.NoError(t, getError(p.sourceClient.Delete(t.Context(), "old/", clientv3.WithPrefix())))
+	last := putRandomValues(t, p.sourceClient, "new/", 10, 2)
+	p.compactSource(last)
+	expected := describeKeys(t, p.sourceClient, last)
+
+	// The command ends after its deletions, and the source is lost.
+	p.followUntil("loading the snapshot")
+	p.beginTargetSnapshot()
+	var deletions changes.Batch
+	for index, revision := 0, p.readTargetStatus().Revision+1; index < 10; index++ {
+		deletions = deletions.Append(changes.Change{Kind: changes.Delete, Revision: revision, Key: fmt.Append(nil, "old/", index)})
+	}
+	p.appendTargetBatch(deletions)
+	p.raiseSpaceAlarm()
+	p.source.Stop()
+
+	p.followUntil("can be promoted")
+	p.promoteTarget()
+	require.Equal(t, expected, describeKeys(t, p.targetClient, last))
+	require.Empty(t, listAlarms(t, p.targetClient))
+}
+
+func TestReloadNeedsTheSpaceOfAMajorityOfTheTarget(t *testing.T) {
+	t.Parallel()
+	// No member listens at the advertised URL.
+	members := membertest.StartCluster(t, 3, "--advertise-client-urls="+membertest.New(t, "unused").ClientURL)
+	p := newClusterPair(t, membertest.StartCluster(t, 1)[0], members[0])
+	putKey(t, p.sourceClient, "first")
+	p.followUntil("following the source")
+	putKey(t, p.sourceClient, "second")
+	p.compactSource(putKey(t, p.sourceClient, "third"))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	require.ErrorContains(t, getError(follow.Follow(ctx, p.getOptionsWithHook("following the source", cancel).Options)), "add their addresses to --endpoints")
+	require.Equal(t, changes.Streaming, p.readTargetStatus().Phase)
+
+	p.options.Target.Endpoints = []string{members[0].ClientURL, members[1].ClientURL}
+	p.followUntil("following the source")
 }
 
 func TestStandbyIsPromotedAfterLosingItsSourceAndItsWorkDirectoryInAReload(t *testing.T) {
