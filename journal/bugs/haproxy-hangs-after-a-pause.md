@@ -6,7 +6,7 @@
 HAProxy stops reading a connection while one of its streams has a full buffer. During the pause clientv3 repeats its renewals twice a second, which exceeds a stream window of 64 KiB.
 Their larger responses then exceed the client's window. Each side's WINDOW_UPDATE frame now waits behind data that needs the other's.
 
-**Fix.** A proxied renewal stream of grpc-go, and its connection, get windows of 4 MiB. A proxy is recognized by `SETTINGS_ENABLE_PUSH`, which grpc-go does not send.
+**Fix.** A proxied renewal stream of grpc-go, and its connection, get 1 GiB of credit, so that a backlog never waits for it. A proxy is recognized by `SETTINGS_ENABLE_PUSH`, which grpc-go does not send.
 
 **Cost.** Input is charged on arrival, so a proxied backlog that finds no memory is refused, and clientv3 opens a new stream. A direct client keeps 64 KiB, because flow control serves it better than a refusal.
 
@@ -21,7 +21,10 @@ Runs of `go run ./internal/bench/renewals -scenario haproxy-7kB` that lost lease
 | etcd 3.7.4 | 0 of 12 |
 
 With the PING, scenario `haproxy` hung in 0 of 12 runs, and `haproxy-idle`, which has no Puts, in 0 of 3. The larger stream window alone also had no hang in 12 runs.
-The connection's stays, because the deadlock is possible with either kind of credit. A backlog above 4 MiB, about 280,000 renewals, could still cause it.
+The connection's stays, because the deadlock is possible with either kind of credit.
+
+**The first fix had windows of 4 MiB.** A client that sent a million renewals through HAProxy while the member was paused for 2 s still hung, after 290,000 of them.
+With 1 GiB, a member of 2 GiB answered them all. One of 128 MiB ended the stream with `Unavailable`, and served the next renewal on the same connection.
 
 **Wrong guesses.**
 

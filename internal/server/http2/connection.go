@@ -126,5 +126,15 @@ func (c *Connection) ExtendReceiveWindow(sizeBytes int) {
 	c.control.addWindowUpdate(0, c.receiveWindow.growTo(sizeBytes))
 }
 
+// GrantUnlimitedCredit lets the client exceed the connection's window by UnlimitedWindowBytes, for good.
+func (c *Connection) GrantUnlimitedCredit() {
+	c.mutex.Lock()
+	defer c.unlock()
+	if !c.receiveWindow.hasUnlimitedCredit {
+		c.receiveWindow.hasUnlimitedCredit = true
+		c.control.addWindowUpdate(0, UnlimitedWindowBytes)
+	}
+}
+
 // HasPushSetting reports whether the client has sent SETTINGS_ENABLE_PUSH, as proxies do and grpc-go does not.
 func (c *Connection) HasPushSetting() bool { return c.reader.hasPushSetting.Load() }

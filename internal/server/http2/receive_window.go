@@ -8,6 +8,9 @@ import (
 // maxReceiveWindowBytes is the largest window, with its extension. It equals etcd's, and bounds a receive buffer that the kernel tunes.
 const maxReceiveWindowBytes = 16 << 20
 
+// UnlimitedWindowBytes is credit that no backlog exhausts. It leaves room for other credit below HTTP/2's maximum.
+const UnlimitedWindowBytes = 1 << 30
+
 var measurementPing = [8]byte{'w', 'i', 'n', 'd', 'o', 'w'}
 
 // receiveWindow is the flow control of a connection's input. It bounds no heap, so it is replenished on receipt, and no stream
@@ -25,6 +28,8 @@ type receiveWindow struct {
 	growthBytesPerSecond float64
 	// minRoundTrip is zero before the first sample.
 	minRoundTrip time.Duration
+	// hasUnlimitedCredit means that the client has UnlimitedWindowBytes more than the other fields imply.
+	hasUnlimitedCredit bool
 }
 
 // recordData returns the increment of a WINDOW_UPDATE frame that is due, or zero.

@@ -1,12 +1,13 @@
 package rpc
 
+import "levee.example/levee/internal/server/http2"
+
 // grpc-go's client queues a lease renewal behind its other calls. The member shortens that queue with
 // pacing and a streamLimit while a connection has a renewal stream. See journal/input-pacing.md.
 const (
 	// renewalWindowBytes is the window of a renewal stream, whose requests are small and many.
 	renewalWindowBytes = 64 << 10
-	// proxiedWindowBytes replaces it behind a proxy, for the connection too. HAProxy stops reading a connection while one of its streams is full. If
-	// renewals wait for credit while their responses do, neither update is read. This holds what clientv3 repeats for 4,000 leases in 30 s.
+	// proxiedWindowBytes is the window of a proxy's connection with a renewal stream, which is the least that pacing lets it have in transit.
 	proxiedWindowBytes = 4 << 20
 )
 
@@ -18,8 +19,11 @@ func (s *Stream) setRequestWindow() {
 	}
 	if s.method.isRenewal && s.isClientGRPCGo() {
 		if stream.PrioritizeInput(); t.HasPushSetting() {
-			windowBytes = proxiedWindowBytes
+			// HAProxy stops reading a connection while one of its streams is full. If renewals waited for credit while
+			// their responses do, neither update would be read. So only memory limits a backlog, by a refusal of its stream.
+			windowBytes = http2.UnlimitedWindowBytes
 			t.ExtendReceiveWindow(proxiedWindowBytes)
+			t.GrantUnlimitedCredit()
 		}
 	}
 	stream.GrowWindow(windowBytes)

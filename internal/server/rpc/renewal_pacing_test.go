@@ -28,13 +28,15 @@ func (c *rawClient) openRenewalStream(userAgent string) (streamBytes, connection
 }
 
 func TestOnlyProxiedRenewalsOfGRPCGoGetLargeWindows(t *testing.T) {
+	// HAProxy can deadlock at any window that a backlog of renewals exhausts.
+	const unlimitedBytes = 1 << 30
 	server := startRenewalServer(t)
 	for name, test := range map[string]struct {
 		userAgent                                    string
 		settings                                     []http2.Setting
 		expectedStreamBytes, expectedConnectionBytes int
 	}{
-		"proxy":         {"grpc-go/1", []http2.Setting{{ID: http2.SettingEnablePush}}, proxiedWindowBytes, proxiedWindowBytes},
+		"proxy":         {"grpc-go/1", []http2.Setting{{ID: http2.SettingEnablePush}}, unlimitedBytes, proxiedWindowBytes + unlimitedBytes},
 		"direct":        {"grpc-go/1", nil, renewalWindowBytes, defaultWindowBytes},
 		"other library": {"grpc-node-js/1", []http2.Setting{{ID: http2.SettingEnablePush}}, renewalWindowBytes, defaultWindowBytes},
 	} {
