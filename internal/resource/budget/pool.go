@@ -116,6 +116,14 @@ func (p *Pool) HasBlockedWaiter() bool {
 	return p.unservedQueues.Len() > 0 && p.getNextQueueLocked().neededBytes > p.getAvailableBytesLocked()
 }
 
+// HasRoomBesideResidents reports whether a client that holds nothing could reserve sizeBytes once all memory that is not resident is released.
+func (p *Pool) HasRoomBesideResidents(sizeBytes int64) bool {
+	l := p.ledger
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return sizeBytes <= max(p.floorBytes-p.usedBytes, 0)+max(l.applyKindLimit(p.kind, l.sharedBytes-l.residentBytes-l.withheldBytes, 0, 0), 0)
+}
+
 // IsResident reports whether clients keep the pool's memory for as long as they choose.
 func (p *Pool) IsResident() bool { return p.kind == Resident || p.kind == ResidentConnection }
 

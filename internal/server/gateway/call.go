@@ -49,7 +49,12 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	defer body.close()
 	response := &responseWriter{route: r, call: call, writer: writer, body: body, isStreaming: isStreaming}
 
-	reservation, err := r.reserveCall(ctx, call, request)
+	var reservation *budget.Reservation
+	if err = call.LeaveReserve(ctx); err == nil {
+		reservation, err = r.reserveCall(ctx, call, request)
+	} else {
+		writer.Header().Set("Connection", "close")
+	}
 	defer reservation.Release()
 	if err == nil {
 		s := &stream{

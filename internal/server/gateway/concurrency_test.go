@@ -27,17 +27,15 @@ func TestRequestSharesTheHTTP2ConnectionOfAWatch(t *testing.T) {
 // This is TestStalledRangesLoseTheirMemoryToOtherClients for a client that connects after the stalled ones.
 func TestNewClientIsServedBesideStalledRanges(t *testing.T) {
 	t.Parallel()
-	expectedfailure.RunIntermittent(t, "the new client is refused", func(t *testing.T) {
-		c := newClient(t, membertest.StartCluster(t, 1, "--memory-budget=128MiB", "--list-stall-timeout=1s")[0])
-		c.putValues(16, 128<<10)
-		for range 150 {
-			c.sendRawRequest("/v3/kv/range", "{"+allKeys+"}", len(allKeys)+2)
-		}
-		request, err := http.NewRequestWithContext(c.ctx, http.MethodPost, c.url+"/v3/kv/range", strings.NewReader(`{"limit": 1, `+allKeys+"}"))
-		require.NoError(t, err)
-		response, err := c.transport.RoundTrip(request)
-		require.NoError(t, err, "the new client is refused")
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, http.StatusOK, response.StatusCode, "the new client is refused")
-	})
+	c := newClient(t, membertest.StartCluster(t, 1, "--memory-budget=128MiB", "--list-stall-timeout=1s")[0])
+	c.putValues(16, 128<<10)
+	for range 150 {
+		c.sendRawRequest("/v3/kv/range", "{"+allKeys+"}", len(allKeys)+2)
+	}
+	request, err := http.NewRequestWithContext(c.ctx, http.MethodPost, c.url+"/v3/kv/range", strings.NewReader(`{"limit": 1, `+allKeys+"}"))
+	require.NoError(t, err)
+	response, err := c.transport.RoundTrip(request)
+	require.NoError(t, err, "the new client is refused")
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode, "the new client is refused")
 }

@@ -129,7 +129,7 @@ func (s *Server) admitConnection(socket net.Conn, endpoint *Endpoint) {
 	}
 	connection := &connection{
 		Conn: socket, server: s, endpoint: endpoint, socket: socket, rawSocket: rawSocket, socketWriter: socketio.NewWriter(rawSocket),
-		clientID: clientID, isOnReserve: isOnReserve, readerWakeup: wait.NewSignal(),
+		clientID: clientID, readerWakeup: wait.NewSignal(),
 		streams: map[uint32]*Stream{}, activeTime: s.getRunningTime(),
 		callDurations: s.newCallDurations(), streamLimit: streamLimit{streamCount: s.transportOptions.InitialStreamLimit},
 	}
@@ -137,6 +137,7 @@ func (s *Server) admitConnection(socket net.Conn, endpoint *Endpoint) {
 		resident: charge{reservation: reservation, reservedBytes: sizeBytes}, baseBytes: sizeBytes - connectionBytes + idleSocketBytes,
 		buffers: charge{reservation: s.options.Plan.WriteBuffers.NewReservation(clientID)},
 	}
+	connection.isOnReserve.Store(isOnReserve)
 	if greeting != "" {
 		connection.markProbe()
 	}
@@ -157,7 +158,7 @@ func (s *Server) addConnection(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.connections[c] = struct{}{}
-	if c.isOnReserve {
+	if c.isOnReserve.Load() {
 		s.probeConnections = append(s.probeConnections, c)
 	}
 	s.metrics.connections.Set(float64(len(s.connections)))
@@ -167,20 +168,31 @@ func (s *Server) removeConnection(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.connections, c)
-	if c.isOnReserve {
+	s.removeFromReserveLocked(c)
+	s.metrics.connections.Set(float64(len(s.connections)))
+}
+
+func (s *Server) removeFromReserveLocked(c *connection) {
+	if c.isOnReserve.Load() {
 		s.probeConnections = slices.DeleteFunc(s.probeConnections, func(other *connection) bool { return other == c })
 	}
-	s.metrics.connections.Set(float64(len(s.connections)))
+}
+
+func (s *Server) countClientConnectionsLocked() int {
+	return len(s.connections) - len(s.probeConnections) + int(s.unixSockets.lingeringCount.Load())
 }
 
 // reserveConnection returns nil if the connection exceeds the memory or the descriptors of clients.
 func (s *Server) reserveConnection(clientID budget.ClientID, sizeBytes int64) *budget.Reservation {
 	plan := s.options.Plan
 	s.mutex.Lock()
-	connectionCount := len(s.connections) - len(s.probeConnections) + int(s.unixSockets.lingeringCount.Load())
+	connectionCount := s.countClientConnectionsLocked()
 	s.mutex.Unlock()
 	if connectionCount < plan.Descriptors.ClientConnectionCount {
 		if reservation, isReserved := plan.Connections.TryReserve(clientID, sizeBytes); isReserved {
+			return reservation
+		}
+		if reservation := s.reserveAfterEviction(clientID, sizeBytes); reservation != nil {
 			return reservation
 		}
 	}

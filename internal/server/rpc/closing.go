@@ -74,17 +74,13 @@ func (s *Server) closeStalledConnections(usages []connectionUsage) {
 	s.options.Plan.SetSocketQueueBytes(queueBytes)
 	excessBytes := max(socketBytes-s.options.Plan.SocketBytes, 0)
 	s.reserveWriteBuffers(excessBytes)
-	// All of the excess displaces caches and calls, but only its part on the heap keeps a stalled connection open.
-	s.closeHolders("sockets", selectLongestStalled(socketHolders, excessBytes-min(s.writeBuffers.reservedBytes, writeBufferBytes))...)
+	// All of the excess displaces caches and calls, but only its part on the heap keeps open a connection whose client does not read.
+	s.closeSocketHolders(socketHolders, excessBytes, min(s.writeBuffers.reservedBytes, writeBufferBytes), s.writeBuffers.reservedBytes)
 	for _, pool := range s.options.Plan.GetPools() {
-		if len(poolHolders) == 0 || pool.IsResident() || !pool.IsContended() {
+		if len(poolHolders) == 0 || !s.isNeededByOthers(pool) {
 			continue
 		}
-		// With memory available, the waiting client only waits for the caches to shrink.
 		status := pool.GetStatus()
-		if status.UsedBytes < status.LimitBytes-status.UsedBytes && !pool.HasBlockedWaiter() {
-			continue
-		}
 		isReclaimable := func(stream *Stream) bool {
 			return stream.hasStallTimedOutLocked() && s.canHoldMemory(stream.method, pool)
 		}
@@ -98,6 +94,43 @@ func (s *Server) closeStalledConnections(usages []connectionUsage) {
 			s.endStalledCalls(status.Name, holder, isReclaimable)
 		}
 	}
+}
+
+// isNeededByOthers reports whether stalled calls must give up memory of pool: for other calls, or for new connections.
+func (s *Server) isNeededByOthers(pool *budget.Pool) bool {
+	plan, status := s.options.Plan, pool.GetStatus()
+	if (pool == plan.Reads.Streams || pool == plan.ListSend) && status.UsedBytes > pool.GetFloorBytes() && s.areConnectionsBlockedByCalls() {
+		return true
+	}
+	// With memory available, the waiting client only waits for the caches to shrink.
+	return !pool.IsResident() && pool.IsContended() && (status.UsedBytes >= status.LimitBytes-status.UsedBytes || pool.HasBlockedWaiter())
+}
+
+// closeSocketHolders closes connections until the rest has at most keptBytes of excessBytes, or chargedBytes if their stalls are the network's.
+// Such a network can lose the reset too, and a client that only waits for a response would never learn of it.
+func (s *Server) closeSocketHolders(holders []stalledHolder, excessBytes, keptBytes, chargedBytes int64) {
+	if excessBytes <= keptBytes {
+		return
+	}
+	var unreadHolders, retransmittingHolders []stalledHolder
+	for _, holder := range holders {
+		if holder.stallDuration > 0 && holder.connection.isWaitingForNetwork() {
+			retransmittingHolders = append(retransmittingHolders, holder)
+		} else {
+			unreadHolders = append(unreadHolders, holder)
+		}
+	}
+	for _, holder := range selectLongestStalled(unreadHolders, excessBytes-keptBytes) {
+		s.closeHolders("sockets", holder)
+		excessBytes -= holder.heldBytes
+	}
+	s.closeHolders("sockets", selectLongestStalled(retransmittingHolders, excessBytes-chargedBytes)...)
+}
+
+// isWaitingForNetwork reports whether the socket has unacknowledged segments inside its client's window.
+func (c *connection) isWaitingForNetwork() (isWaiting bool) {
+	_ = c.rawSocket.Control(func(descriptor uintptr) { isWaiting = hasSegmentsInOpenWindow(int(descriptor)) })
+	return isWaiting
 }
 
 // isDrainingLocked reports whether the stream only waits for its client to read why it ends. A watch
@@ -194,7 +227,7 @@ func (s *Server) closeIdleConnections() {
 	for _, connection := range s.getConnections() {
 		candidate := idleConnection{connection: connection}
 		connection.mutex.Lock()
-		if len(connection.streams) == 0 && !connection.isOnReserve && !connection.hasHTTPRequest.Load() && !connection.isProbe() {
+		if len(connection.streams) == 0 && !connection.isOnReserve.Load() && !connection.hasHTTPRequest.Load() && !connection.isProbe() {
 			candidate.idleDuration, candidate.isUsed = s.getRunningTime()-connection.activeTime, connection.isUsed
 		}
 		connection.mutex.Unlock()

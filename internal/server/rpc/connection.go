@@ -36,8 +36,8 @@ type connection struct {
 	tenant atomic.Pointer[fairqueue.Tenant]
 	// client is nil before the first call.
 	client atomic.Pointer[activity.Client]
-	// isOnReserve means that the connection is charged to Plan.ProbeConnections.
-	isOnReserve bool
+	// isOnReserve means that the connection is charged to Plan.ProbeConnections. It changes only under Server.mutex, to false.
+	isOnReserve atomic.Bool
 	// offersHTTP1 is set by a TLS handshake whose client supports "http/1.1".
 	offersHTTP1 bool
 	// isProtocolAssumed means that the connection is served as gRPC because protocol detection timed out.

@@ -81,7 +81,7 @@ func (c *connection) releaseHandshakeSlot() {
 
 // admitGRPC waits until the server is ready for a gRPC connection, and has processor time to spare.
 func (c *connection) admitGRPC(ctx context.Context) error {
-	if c.isOnReserve {
+	if c.isOnReserve.Load() {
 		return budget.ErrExhausted
 	}
 	if ready := c.server.options.GRPCReady; ready != nil {

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -35,12 +34,9 @@ type HTTPCall struct {
 }
 
 // StartHTTPCall registers request, which an Endpoint's HTTPHandler has received, as a call of the method fullName.
-// The handler must call End. After an error it must close the connection, which may belong to the reserve for probes.
+// The handler must call LeaveReserve and End. After an error it must close the connection.
 func StartHTTPCall(request *http.Request, fullName string) (*HTTPCall, error) {
 	c := getHTTPConnection(request)
-	if c.isOnReserve {
-		return nil, fmt.Errorf("%w: the member has reached its limit of client connections", budget.ErrExhausted)
-	}
 	if !c.server.httpCallMutex.TryRLock() {
 		return nil, rpctypes.ErrGRPCStopped
 	}

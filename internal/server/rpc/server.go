@@ -138,6 +138,10 @@ type Server struct {
 
 	// pauseTimeout is maxPauseDelay, except in tests that must not depend on the machine's speed.
 	pauseTimeout time.Duration
+	// evictionTimeout is the constant of that name, with the same exception.
+	evictionTimeout time.Duration
+	// evictionRetryTime is the running time before which no acceptor waits for the caches.
+	evictionRetryTime atomic.Int64
 
 	// linkSlowUntil is the running time until which every stream has a slow path.
 	linkSlowUntil atomic.Int64
@@ -151,6 +155,7 @@ type Server struct {
 	connections map[*connection]struct{}
 	// probeConnections holds those on Plan.ProbeConnections, oldest first.
 	probeConnections []*connection
+	reserveWaiters   []*reserveWaiter
 }
 
 type servedMethod struct {
@@ -164,6 +169,7 @@ func NewServer(options Options, methods []Method) *Server {
 	server := &Server{
 		options:          options,
 		pauseTimeout:     maxPauseDelay,
+		evictionTimeout:  evictionTimeout,
 		transportOptions: newTransportOptions(options),
 		httpListener:     newHandoffListener(),
 		metrics:          newServerMetrics(options.Registerer, options.RecordsLatency),

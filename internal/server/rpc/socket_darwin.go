@@ -22,4 +22,6 @@ func limitReceiveWindow(int, int) error { return unix.ENOPROTOOPT }
 
 func queryPathSample(int) (pathSample, error) { return pathSample{}, unix.ENOPROTOOPT }
 
+func hasSegmentsInOpenWindow(int) bool { return false }
+
 func queryInputSample(int) (inputSample, error) { return inputSample{}, unix.ENOPROTOOPT }

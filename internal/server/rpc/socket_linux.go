@@ -36,6 +36,12 @@ func queryPathSample(descriptor int) (pathSample, error) {
 	return pathSample{transmitDuration: time.Duration(info.Busy_time-info.Rwnd_limited) * time.Microsecond, deliveryBytesPerSecond: float64(info.Delivery_rate)}, nil
 }
 
+// hasSegmentsInOpenWindow needs Linux 5.4, and otherwise reports false.
+func hasSegmentsInOpenWindow(descriptor int) bool {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.Unacked > 0 && info.Snd_wnd > 0
+}
+
 func queryInputSample(descriptor int) (inputSample, error) {
 	var counters [unix.SK_MEMINFO_VARS]uint32
 	sizeBytes := uint32(unsafe.Sizeof(counters))
