@@ -61,7 +61,7 @@ The member's CPU use was 1.5 cores with it, and 1.6 to 1.7 without. A full-scale
 
 Two earlier runs were overloaded. With one member and 1.5 cores taken by other programs, writes failed, the benchmark's watchers lagged by up to 10 s, and the age reached 11.8 s.
 With three members, the cluster refused writes for minutes, and the age rose to 180 s in 5 minutes. The command stayed below 100 MiB, and logged no failure. It was nearly idle,
-so the likely cause is that a member runs the catch-up of a watch in the CPU time that writes leave. Giving the backup's watch a higher priority was not tried.
+because [its watch was paced as bulk work](bugs/archive-lags-under-saturation.md).
 
 ## Tests
 

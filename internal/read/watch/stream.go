@@ -55,6 +55,8 @@ type Stream struct {
 	// isGoClient means that the user agent is grpc-go, as for clientv3 and grpc-proxy.
 	isGoClient bool
 	clientKind ClientKind
+	// isBackup is Client.IsBackup, within maxBackupStreamCount.
+	isBackup bool
 	sender
 	evictionState
 	// ending is nil before End.
@@ -105,12 +107,14 @@ type Client struct {
 	Kind ClientKind
 	// Authorizer is nil if the client may watch every key.
 	Authorizer Authorizer
+	// IsBackup means that the client keeps an archive or a standby current.
+	IsBackup bool
 }
 
 // OpenStream starts to serve a Watch RPC, or returns ErrClosed. The caller calls HandleRequest
 // until it fails, and then Finish. getIdentity is called for each response.
 func (h *Hub) OpenStream(transport Transport, client Client, getIdentity func() Identity) (*Stream, error) {
-	s := &Stream{hub: h, transport: transport, authorizer: client.Authorizer, clientKind: client.Kind, getIdentity: getIdentity, encoding: transport.SelectEncoding()}
+	s := &Stream{hub: h, transport: transport, authorizer: client.Authorizer, clientKind: client.Kind, isBackup: client.IsBackup, getIdentity: getIdentity, encoding: transport.SelectEncoding()}
 	s.changed.L, s.watchers = &s.mutex, map[int64]*watcher{}
 	if err := h.addStream(s); err != nil {
 		return nil, err

@@ -122,12 +122,12 @@ func (w *watcher) advanceCursor(next mvcc.Sequence) {
 // delayed. Its loads do not wait for those of catch-up, where it would be served last.
 func (w *watcher) isLiveAt(revision mvcc.Revision) bool {
 	hub := w.stream.hub
-	return int64(revision) >= hub.recentRevision.Load() || w.wasCurrent && int64(revision) >= hub.liveRevision.Load()
+	return int64(revision) >= hub.recentRevision.Load() || w.wasCurrent && int64(revision) >= hub.liveRevision.Load() || w.isBackup()
 }
 
 // isCatchUpAt reports whether sending the events of revision to w is bulk work.
 func (w *watcher) isCatchUpAt(revision mvcc.Revision) bool {
-	return !w.wasCurrent || int64(revision) < w.stream.hub.recentRevision.Load()
+	return (!w.wasCurrent || int64(revision) < w.stream.hub.recentRevision.Load()) && !w.isBackup()
 }
 
 // getDeliveredRevision returns the revision after which the client resumes.

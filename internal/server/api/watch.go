@@ -15,6 +15,7 @@ import (
 
 	"levee.example/levee/internal/read/watch"
 	"levee.example/levee/internal/server/rpc"
+	"levee.example/levee/internal/transfer/changes"
 )
 
 // The google.rpc.ErrorInfo of an eviction. Its metadata maps watch IDs to their last delivered revisions.
@@ -31,7 +32,8 @@ func (s *Server) handleWatch(stream Stream) error {
 	// output never gets a permit, so it checks only the phase.
 	guarded, output := s.newGuardedStream(stream), s.newGuardedStream(stream)
 	output.phase = s.newPhaseGuard(pb.Watch_Watch_FullMethodName, stream)
-	client := watch.Client{Kind: getWatchClientKind(stream), Authorizer: &watchAuthorizer{stream: guarded}}
+	role := getFollowRole(stream)
+	client := watch.Client{Kind: getWatchClientKind(stream), Authorizer: &watchAuthorizer{stream: guarded}, IsBackup: role == changes.ArchivedRole || role == changes.SourceRole}
 	watchStream, err := s.WatchHub.OpenStream(watchTransport{output, guarded}, client, func() watch.Identity {
 		clusterID, memberID, term := s.Node.GetHeader()
 		return watch.Identity{ClusterID: clusterID, MemberID: uint64(memberID), Term: term}
