@@ -128,5 +128,12 @@ bin/weed:
 	micromamba create --yes --prefix $(CURDIR)/bin/seaweedfs --channel conda-forge seaweedfs=$(SEAWEEDFS_VERSION)
 	ln -sf seaweedfs/bin/weed $@
 
+# The package is only unpacked, because its installation would start a server.
+bin/promtool:
+	rm -rf $@-package && mkdir -p $@-package
+	cd $@-package && { apt-get download prometheus || { apt-get update && apt-get download prometheus; }; } && dpkg-deb --extract prometheus_*.deb .
+	mv $@-package/usr/bin/promtool $@
+	rm -r $@-package
+
 bin/kube-apiserver-1.37:
 	test/kubernetes/build-kube-apiserver.sh $(KUBERNETES_1_37_VERSION) $@

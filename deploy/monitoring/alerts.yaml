@@ -97,8 +97,8 @@ groups:
           summary: "{{ $labels.instance }} reports that the voters have different data, and that no majority agrees."
           description: Start the stopped voters with their data directories, so that a majority decides.
       - alert: LeveeBackupBehind
-        # The range covers the failed scrapes of a command that keeps restarting.
-        expr: last_over_time(levee_backup_age_seconds[2m]) > 60
+        # The range covers the failed scrapes of a command that keeps restarting. LeveeBackupStopped covers longer intervals.
+        expr: last_over_time(levee_backup_age_seconds[5m]) > 60
         for: 5m
         labels:
           severity: critical
@@ -106,7 +106,8 @@ groups:
           summary: "The archive of {{ $labels.instance }} lacks the writes of the last {{ $value | humanizeDuration }}."
           description: Read the log of `levee backup`. It continues without a gap until the cluster compacts those writes.
       - alert: LeveeBackupStopped
-        expr: count by (job) (last_over_time(levee_backup_age_seconds[1d])) unless count by (job) (levee_backup_age_seconds)
+        # Only the job's name shows a command that has never run, or not for a day.
+        expr: count by (job) (last_over_time(levee_backup_age_seconds[1d]) or up{job=~".*levee.*backup.*"}) unless count by (job) (levee_backup_age_seconds)
         for: 5m
         labels:
           severity: critical
@@ -114,12 +115,12 @@ groups:
           summary: "The backup of {{ $labels.job }} has stopped."
           description: Read the log of `levee backup`, and start it again.
       - alert: LeveeBackupGap
-        expr: time() - (levee_backup_gap_timestamp_seconds > 0) < 3600
+        expr: time() - (max_over_time(levee_backup_gap_timestamp_seconds[1h]) > 0) < 3600
         labels:
           severity: warning
         annotations:
           summary: "The archive of {{ $labels.instance }} has a new gap."
-          description: The cluster was compacted, restored or rebooted from one disk. `levee backup verify` prints what can be restored.
+          description: The cluster was compacted, restored or rebooted from one disk, or another program deleted objects. `levee backup verify` prints what can be restored.
       - alert: LeveeBackupFailing
         # The retries of a snapshot are up to --snapshot-interval apart.
         expr: increase(levee_backup_errors_total[2h]) > 3

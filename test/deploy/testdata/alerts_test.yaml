@@ -60,3 +60,27 @@ tests:
           - {labels: '{alertname="LeveeBackupGap",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeBackupStopped"}', value: 1}
           - {labels: '{alertname="LeveeBackupFailing",instance="a"}', value: 1}
+  # Each job is one way in which an archive stops or gets a gap, except for the two healthy ones.
+  - interval: 1m
+    input_series:
+      - {series: 'levee_backup_age_seconds{job="no-first-snapshot"}', values: Inf+0x20}
+      - {series: 'levee_backup_age_seconds{job="unreachable-cluster-or-archive"}', values: 3x10 63+60x9}
+      - {series: 'levee_backup_age_seconds{job="rarely-scraped"}', values: 90 stale _ _ 90 stale _ _ 90 stale _ _ 90 stale _ _ 90 stale _ _ 90}
+      - {series: 'levee_backup_age_seconds{job="exited"}', values: 3x10 stale}
+      - {series: 'up{job="levee-backup-never-started"}', values: 0x20}
+      - {series: 'levee_backup_gap_timestamp_seconds{job="gap-before-an-exit"}', values: 0x5 360 stale}
+      - {series: 'levee_backup_errors_total{job="failing-snapshots"}', values: 0 1 2 0 1 2x15}
+      - {series: 'up{job="levee-backup-healthy"}', values: 1x20}
+      - {series: 'levee_backup_age_seconds{job="levee-backup-healthy"}', values: Inf 3x19}
+      - {series: 'levee_backup_age_seconds{job="healthy-after-a-restart"}', values: 3x12 stale _ 130 3x4}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="LeveeBackupBehind",job="no-first-snapshot"}', value: 1}
+          - {labels: '{alertname="LeveeBackupBehind",job="unreachable-cluster-or-archive"}', value: 1}
+          - {labels: '{alertname="LeveeBackupBehind",job="rarely-scraped"}', value: 1}
+          - {labels: '{alertname="LeveeBackupStopped",job="exited"}', value: 1}
+          - {labels: '{alertname="LeveeBackupStopped",job="levee-backup-never-started"}', value: 1}
+          - {labels: '{alertname="LeveeBackupGap",job="gap-before-an-exit"}', value: 1}
+          - {labels: '{alertname="LeveeBackupFailing",job="failing-snapshots"}', value: 1}
