@@ -10,6 +10,8 @@
 
 That was incomplete, as the tester of this fix showed: a mark had the time of its response, so after 5 s of packet loss it omitted 7 s. Marks now also have the start of their read, from which the distance counts.
 
-**Cost.** A time inside a longer interval without marks is refused, and needs `--revision`.
+The manual had promised 0.1 s, so a mark may now be only that old, and reads start every 50 ms. A snapshot no longer counts as a mark: it has the time of its download's end, and the revision of its start. Only a standby keeps 0.5 s, because it learns of its source's progress every 0.1 s.
 
-**Tests.** `TestMarkOfASlowReadCoversNoLaterTime`, `TestTimeThatWouldOmitASecondOfWritesIsRefused`.
+**Cost.** A time inside a longer interval without marks is refused, and needs `--revision`. Beside writes, that begins at a read latency of 50 ms, and includes a few percent of the times in an archive of release 0.4.0. Segments have twice the marks.
+
+**Tests.** `TestTimeOmitsAtMostATenthOfASecond`, `TestMarkOfASlowReadCoversNoLaterTime`, `TestTimeThatWouldOmitASecondOfWritesIsRefused`.

@@ -145,15 +145,21 @@ func (c *catalog) checkNewestSnapshot() error {
 // readObject calls read with the content of an object, and adds its name to any error.
 func readObject(ctx context.Context, store objectstore.Store, name string, read func(io.Reader) error) error {
 	content, err := store.OpenObject(ctx, name)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = ErrMissing
-	} else if err == nil {
-		err = errors.Join(read(content), content.Close())
-	}
 	if err != nil {
+		return describeObjectError(name, err)
+	}
+	if err := errors.Join(read(content), content.Close()); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil
+}
+
+// describeObjectError takes the error of opening an object.
+func describeObjectError(name string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		err = ErrMissing
+	}
+	return fmt.Errorf("%s: %w", name, err)
 }
 
 func writeHead(ctx context.Context, store objectstore.Store, written head) error {

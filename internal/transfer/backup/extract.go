@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,9 @@ import (
 // maxDirtyBytes is the part of a download that may wait in the page cache before its write starts.
 const maxDirtyBytes = 8 << 20
 
+// copySpaceFactor times the size of a snapshot suffices to download, unpack, defragment and save it.
+const copySpaceFactor = 4
+
 // ErrNotArchived reports a revision or a time that the archive cannot reproduce, although no object is missing.
 var ErrNotArchived = errors.New("the archive does not cover the requested point")
 
@@ -41,6 +45,9 @@ type ExtractOptions struct {
 	// IndexBytes and ValueStoreBytes are as in mvcc.Options.
 	IndexBytes, ValueStoreBytes int64
 	ReportProgress              snapshot.ProgressFunc
+
+	// freeBytes, unless it is zero, replaces the measured free space in tests.
+	freeBytes int64
 }
 
 // Extract writes a backup file of the cluster at options.Point. The file appears atomically, once it is verified.
@@ -141,31 +148,50 @@ func (c *catalog) selectSnapshot(point Point) (Snapshot, error) {
 	return base, nil
 }
 
-func replaySegments(ctx context.Context, options ExtractOptions, archive *catalog, base Snapshot, outputPath string) error {
+// replaySegments works on a copy of the snapshot if the disk has room for that, because that is faster.
+func replaySegments(ctx context.Context, options ExtractOptions, archive *catalog, base Snapshot, outputPath string) (err error) {
 	directory := filepath.Dir(outputPath)
-	basePath := filepath.Join(directory, "snapshot")
-	if err := downloadSnapshot(ctx, options.Store, base, basePath); err != nil {
-		return err
-	}
-	player := newPlayer(options, archive, base, directory)
-	highest, err := player.readHighestRevision(ctx)
+	highest, err := newPlayer(options, archive, base, directory).readHighestRevision(ctx)
 	if err != nil {
 		return err
 	}
-	hasReadSnapshot := false
-	err = snapshot.Replay(ctx, snapshot.ReplayOptions{
+	content, err := options.Store.OpenRanges(ctx, base.GetName())
+	if err != nil {
+		return describeObjectError(base.GetName(), err)
+	}
+	defer func() { err = errors.Join(err, content.Close()) }()
+	basePath, leaseIndexes := filepath.Join(directory, "snapshot"), map[mvcc.LeaseID]segmentIndex{}
+	var playErr error
+	replay := snapshot.ReplayOptions{
 		BackupPath: basePath, BackupRevision: base.Revision, OutputPath: outputPath, HighestRevision: highest,
 		IndexBytes: options.IndexBytes, ValueStoreBytes: options.ValueStoreBytes, ReportProgress: options.ReportProgress,
-		VisitLease: func(id mvcc.LeaseID) { player.leaseIndexes[id] = 0 },
-		ReadChanges: func(ctx context.Context, apply func(changes.Change) error) (mvcc.Revision, error) {
-			hasReadSnapshot = true
-			if err := os.Remove(basePath); err != nil {
-				return 0, err
+		VisitLease: func(id mvcc.LeaseID) { leaseIndexes[id] = 0 },
+		ReadChanges: func(ctx context.Context, apply func(changes.Change) error) (revision mvcc.Revision, _ error) {
+			player := newPlayer(options, archive, base, directory)
+			player.leaseIndexes, leaseIndexes = leaseIndexes, player.leaseIndexes
+			if playErr = os.RemoveAll(basePath); playErr == nil {
+				revision, playErr = player.playSegments(ctx, apply)
 			}
-			return player.playSegments(ctx, apply)
+			return revision, playErr
 		},
-	})
-	if err != nil && !hasReadSnapshot {
+	}
+	freeBytes, err := diskio.GetFreeBytes(vfs.Default, directory)
+	hasRoom := err == nil && cmp.Or(options.freeBytes, freeBytes) >= copySpaceFactor*content.Size()
+	if hasRoom {
+		if err = downloadSnapshot(ctx, options.Store, base, basePath); err == nil {
+			err = snapshot.Replay(ctx, replay)
+		} else if !diskio.IsDiskFull(err) {
+			return err
+		}
+	}
+	// The changes can take more room than the snapshot.
+	if !hasRoom || diskio.IsDiskFull(err) {
+		if err = errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)); err != nil {
+			return err
+		}
+		err = snapshot.ReplaySelectively(ctx, content.SectionReader, replay)
+	}
+	if err != nil && playErr == nil {
 		return fmt.Errorf("%s: %w", base.GetName(), err)
 	}
 	return err

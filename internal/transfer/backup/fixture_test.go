@@ -132,11 +132,15 @@ func (f *fixture) writeRandomly(random *rand.Rand, writeCount int) mvcc.Revision
 	return f.putKey("last", newValue())
 }
 
-func extractPoint(t *testing.T, store objectstore.Store, point backup.Point) (path string, _ snapshot.Status, _ error) {
+func extractPoint(t *testing.T, store objectstore.Store, point backup.Point, edits ...func(*backup.ExtractOptions)) (path string, _ snapshot.Status, _ error) {
 	plan, err := budget.NewPlan(budget.MinimumBytes, 0)
 	require.NoError(t, err)
 	path = filepath.Join(t.TempDir(), "backup.db")
-	status, err := backup.Extract(t.Context(), backup.ExtractOptions{Store: store, Point: point, OutputPath: path, IndexBytes: plan.IndexBytes, ValueStoreBytes: plan.ValueStoreBytes})
+	options := backup.ExtractOptions{Store: store, Point: point, OutputPath: path, IndexBytes: plan.IndexBytes, ValueStoreBytes: plan.ValueStoreBytes}
+	for _, edit := range edits {
+		edit(&options)
+	}
+	status, err := backup.Extract(t.Context(), options)
 	if err != nil {
 		remaining, _ := filepath.Glob(path + "*")
 		require.Empty(t, remaining)

@@ -14,18 +14,22 @@ import (
 type metrics struct {
 	// Both are Unix times in microseconds. They are zero while the archive is unread or empty, and the ages are then infinite.
 	completeTime, snapshotTime atomic.Int64
-	revision, gapTime          prometheus.Gauge
-	uploadedBytes, errors      prometheus.Counter
+	// gapTime is a Unix time in microseconds, or zero.
+	gapTime               atomic.Int64
+	revision              prometheus.Gauge
+	uploadedBytes, errors prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
 	m := &metrics{
 		revision:      factory.NewGauge(prometheus.GaugeOpts{Name: "levee_backup_revision", Help: "The last revision in the archive."}),
-		gapTime:       factory.NewGauge(prometheus.GaugeOpts{Name: "levee_backup_gap_timestamp_seconds", Help: "When this command last had to leave a gap in the archive, or 0."}),
 		uploadedBytes: factory.NewCounter(prometheus.CounterOpts{Name: "levee_backup_uploaded_bytes_total", Help: "The size of the stored snapshots and segments."}),
 		errors:        factory.NewCounter(prometheus.CounterOpts{Name: "levee_backup_errors_total", Help: "The failures of snapshots, segments and deletions."}),
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_backup_gap_timestamp_seconds", Help: "When the archive last got a gap, or when a lost object was found, or 0."}, func() float64 {
+		return float64(m.gapTime.Load()) / 1e6
+	})
 	addAge := func(name, help string, microseconds *atomic.Int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
 			if stored := microseconds.Load(); stored != 0 {
@@ -51,6 +55,11 @@ func (m *metrics) recordStart(completeTime, snapshotTime time.Time) {
 }
 
 func (m *metrics) recordSnapshot(snapshotTime time.Time) { storeTime(&m.snapshotTime, snapshotTime) }
+
+// recordGap ignores an earlier gap. Its calls must not overlap.
+func (m *metrics) recordGap(gapTime time.Time) {
+	m.gapTime.Store(max(m.gapTime.Load(), gapTime.UnixMicro()))
+}
 
 func (m *metrics) recordHead(completeTime time.Time, revision mvcc.Revision) {
 	storeTime(&m.completeTime, completeTime)

@@ -7,13 +7,18 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/changes"
 )
 
-// maxMarkDistance is how long before Point.Time the restored revision may have been read, if the next read has returned a higher one.
-const maxMarkDistance = 5 * markInterval
+const (
+	// maxMarkDistance is how long before Point.Time the restored revision may have been read, if the next read has returned a higher one.
+	maxMarkDistance = 100 * time.Millisecond
+	// maxStandbyMarkDistance includes the delay of a standby behind its source.
+	maxStandbyMarkDistance = 500 * time.Millisecond
+)
 
 // noTarget is the target revision while it is unknown.
 const noTarget mvcc.Revision = math.MaxInt64
@@ -27,7 +32,7 @@ type player struct {
 
 	// revision is the last one that has been applied.
 	revision, target mvcc.Revision
-	// lastMark is the latest one that is not after Point.Time.
+	// lastMark is the latest one that is not after Point.Time. The snapshot is no mark, because its revision is older than its Time.
 	lastMark timeMark
 	// previous is the record of the last applied segment.
 	previous segmentRecord
@@ -38,7 +43,7 @@ type player struct {
 func newPlayer(options ExtractOptions, archive *catalog, base Snapshot, directory string) *player {
 	p := &player{
 		ExtractOptions: options, archive: archive, base: base, directory: directory, leaseIndexes: map[mvcc.LeaseID]segmentIndex{},
-		revision: base.Revision, target: noTarget, lastMark: timeMark{Time: base.Time, Revision: base.Revision},
+		revision: base.Revision, target: noTarget,
 	}
 	if options.Point.Revision != 0 {
 		p.target = options.Point.Revision
@@ -180,13 +185,13 @@ func (p *player) readTimeMarks(s *segment, isAfterTime bool) error {
 		return nil
 	}
 	p.target = max(p.revision, p.lastMark.Revision)
-	completeTime := p.lastMark.getCompleteTime()
-	if nextMark.Revision == p.target {
-		completeTime = nextMark.getCompleteTime()
+	covering := p.lastMark
+	if nextMark.Revision <= p.target {
+		covering = nextMark
 	}
-	if p.Point.Time.Sub(completeTime) > maxMarkDistance {
-		return fmt.Errorf("%w: `levee backup` did not reach the cluster, or that was a standby and behind its source, between %s (revision %d) and %s; use --revision",
-			ErrNotArchived, FormatTime(completeTime), p.target, FormatTime(nextMark.Time))
+	if !covering.coversTime(p.Point.Time) {
+		return fmt.Errorf("%w: `levee backup` did not reach the cluster in time, or that was a standby and behind its source, between %s (revision %d) and %s; use --revision",
+			ErrNotArchived, FormatTime(covering.getCompleteTime()), p.target, FormatTime(nextMark.Time))
 	}
 	return nil
 }

@@ -1,9 +1,7 @@
 package backup_test
 
 import (
-	"io/fs"
-	"math/rand/v2"
-	"path/filepath"
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,9 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/transfer/backup"
 	"levee.example/levee/internal/transfer/snapshot"
 )
@@ -36,7 +32,9 @@ func TestWatchFromTheRestoredRevisionHasAllItsEvents(t *testing.T) {
 	}
 	extractedPath, _, err := extractPoint(t, f.options.Store, backup.Point{Revision: revision})
 	require.NoError(t, err)
-	for _, options := range []snapshot.RestoreOptions{{SnapshotPath: extractedPath}, {SnapshotPath: f.member.SaveBackup(), Revision: revision}} {
+	selectivePath, _, err := extractPoint(t, f.options.Store, backup.Point{Revision: revision}, (*backup.ExtractOptions).DenySnapshotCopy)
+	require.NoError(t, err)
+	for _, options := range []snapshot.RestoreOptions{{SnapshotPath: extractedPath}, {SnapshotPath: selectivePath}, {SnapshotPath: f.member.SaveBackup(), Revision: revision}} {
 		options.Member.KeepsRevisions = true
 		actual := readEvents(membertest.StartRestoredCluster(t, 1, options)[0].NewClient())
 		require.Len(t, actual, 3)
@@ -55,36 +53,32 @@ func TestTimeThatWouldOmitASecondOfWritesIsRefused(t *testing.T) {
 	f.requireExtractError(point, "did not reach the cluster")
 }
 
-func TestExtractNeedsSpaceInProportionToItsOutput(t *testing.T) {
+func TestExtractWithoutASnapshotCopyKeepsLeasesAndUsers(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "the temporary files exceed four times the output", func(t *testing.T) {
-		f, value := newFixture(t), make([]byte, 1<<20)
-		random := rand.NewChaCha8([32]byte{})
-		for range 16 {
-			_, _ = random.Read(value) // It never fails.
-			f.putKey("key", string(value))
-		}
-		f.startRecording()()
-		plan, err := budget.NewPlan(budget.MinimumBytes, 0)
+	f := newFixture(t)
+	var leases []clientv3.LeaseID
+	for range 2 {
+		grant, err := f.client.Grant(t.Context(), 1000)
 		require.NoError(t, err)
-		directory := t.TempDir()
-		var usedBytes int64
-		measureSpace := func(name string) {
-			if filepath.Dir(name) != "changes" || usedBytes > 0 {
-				return
-			}
-			require.NoError(t, filepath.Walk(directory, func(_ string, file fs.FileInfo, err error) error {
-				if err == nil {
-					usedBytes += file.Size()
-				}
-				return err
-			}))
-		}
-		_, err = backup.Extract(t.Context(), backup.ExtractOptions{
-			Store: observedStore{f.options.Store, measureSpace}, OutputPath: filepath.Join(directory, "backup.db"), IndexBytes: plan.IndexBytes, ValueStoreBytes: plan.ValueStoreBytes,
-		})
+		f.putKey(fmt.Sprint(grant.ID), "value", clientv3.WithLease(grant.ID))
+		leases = append(leases, grant.ID)
+	}
+	_, err := f.client.UserAdd(t.Context(), "alice", "password")
+	require.NoError(t, err)
+	f.startRecording()
+	f.putKey(fmt.Sprint(leases[0]), "detached")
+	last := f.putKey("key", "value", clientv3.WithLease(leases[1]))
+	f.waitUntilArchived()
+	path, _, err := extractPoint(t, f.options.Store, backup.Point{}, (*backup.ExtractOptions).DenySnapshotCopy)
+	require.NoError(t, err)
+	restored := membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path})[0].NewClient()
+	requireRestored(t, f.client, restored, last, last)
+	for index, id := range leases {
+		lease, err := restored.TimeToLive(t.Context(), id, clientv3.WithAttachedKeys())
 		require.NoError(t, err)
-		// The output needs one value. It can also keep some overwritten ones, so its size would be no fixed limit.
-		require.LessOrEqual(t, usedBytes, int64(4*2*len(value)), "the temporary files exceed four times the output")
-	})
+		require.EqualValues(t, 1000, lease.GrantedTTL)
+		require.Len(t, lease.Keys, 2*index)
+	}
+	_, err = restored.UserGet(t.Context(), "alice")
+	require.NoError(t, err)
 }

@@ -55,6 +55,8 @@ type recorder struct {
 	hasWrittenHead bool
 	// uncertainDigests has the SHA-256 of each segment whose upload has failed, and may still succeed. It belongs to the goroutine of uploadSegments.
 	uncertainDigests map[digest]bool
+	// lostName is the last result of catalog.findLostObject that has been reported.
+	lostName string
 }
 
 // Record stores the cluster's snapshots and changes until ctx ends, and then returns nil. All of its state is
@@ -93,6 +95,7 @@ func (r *recorder) runSession(ctx context.Context, isCompacted bool) (err error)
 		return err
 	}
 	r.metrics.recordStart(archive.head.CompleteTime, archive.getNewestSnapshot().Time)
+	r.reportLostObjects(&archive)
 	if r.reader, err = follow.OpenReader(ctx, r.Cluster, r.Output); err != nil {
 		return err
 	}
@@ -123,6 +126,7 @@ func (r *recorder) newSession(ctx context.Context, archive catalog, isCompacted 
 	}
 	open := segmentRecord{
 		Index: archive.getLastIndex() + 1, ChainIndex: last.ChainIndex, ClusterID: r.reader.GetClusterID(), HistoryID: r.reader.GetHistoryID(), AfterRevision: last.LastRevision,
+		GapTime: last.GapTime,
 	}
 	if err := r.checkSuccession(ctx, &archive, last, open, revision); err != nil {
 		return nil, err
@@ -136,7 +140,7 @@ func (r *recorder) newSession(ctx context.Context, archive catalog, isCompacted 
 	wasIdle := last.Index != 0 && archive.head.CompleteTime.After(last.EndTime)
 	if isCompacted || open.isRollbackOf(last) || last.ClusterID != open.ClusterID {
 		if open.ChainIndex, open.AfterRevision = open.Index, revision; open.Index > 1 {
-			r.metrics.gapTime.SetToCurrentTime()
+			open.GapTime = time.Now().UTC()
 		}
 		if wasIdle && last.ChainIndex <= archive.getNewestSnapshot().firstIndex {
 			open.PreviousChainTime = archive.head.CompleteTime
@@ -145,6 +149,7 @@ func (r *recorder) newSession(ctx context.Context, archive catalog, isCompacted 
 		open.TimeMarks = []timeMark{{Time: archive.head.CompleteTime, Revision: last.LastRevision}}
 	}
 	open.LastRevision = open.AfterRevision
+	r.metrics.recordGap(open.GapTime)
 	r.logger.Info("recording changes", "after_revision", open.AfterRevision, "segment", open.Index.getName())
 	return newSession(r, open, &archive)
 }

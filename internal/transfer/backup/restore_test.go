@@ -66,6 +66,11 @@ func runRandomRestores(t *testing.T, f *fixture) {
 					path, _, err := extractPoint(t, f.options.Store, backup.Point{Revision: revision})
 					require.NoError(t, err)
 					require.Equal(t, readKeys(t, f.client, revision), readFileKeys(t, path))
+					if index%5 == 1 {
+						selectivePath, _, err := extractPoint(t, f.options.Store, backup.Point{Revision: revision}, (*backup.ExtractOptions).DenySnapshotCopy)
+						require.NoError(t, err)
+						require.Equal(t, readFileKeys(t, path), readFileKeys(t, selectivePath))
+					}
 					if index%*serveInterval != 0 {
 						return
 					}
@@ -77,6 +82,15 @@ func runRandomRestores(t *testing.T, f *fixture) {
 				})
 			}
 		})
+	}
+}
+
+// requireRevisionAt accepts a refusal that names expected, because a read on a busy machine can take over 0.1 s.
+func (f *fixture) requireRevisionAt(point time.Time, expected mvcc.Revision) {
+	if _, status, err := extractPoint(f.t, f.options.Store, backup.Point{Time: point}); err != nil {
+		require.ErrorContains(f.t, err, fmt.Sprintf("(revision %d)", expected))
+	} else {
+		require.Equal(f.t, expected, status.Revision)
 	}
 }
 
@@ -99,12 +113,12 @@ func TestTimeExcludesLaterWritesAndUnobservedIntervals(t *testing.T) {
 	last := f.putKey("key", "unobserved")
 	unobserved := time.Now().Add(5*time.Second + time.Millisecond)
 	for index, revision := range revisions {
-		require.Equal(t, revision, f.extractRevision(backup.Point{Time: times[index]}))
+		f.requireRevisionAt(times[index], revision)
 	}
 	time.Sleep(time.Until(unobserved))
 	f.startRecording()
 	f.requireExtractError(backup.Point{Time: unobserved}, "did not reach the cluster")
-	require.Equal(t, revisions[2], f.extractRevision(backup.Point{Time: times[2]}))
+	f.requireRevisionAt(times[2], revisions[2])
 	afterRestart := time.Now()
 	f.waitUntilArchived()
 	require.Equal(t, last, f.extractRevision(backup.Point{Time: afterRestart}))

@@ -27,10 +27,17 @@ type timeMark struct {
 	Revision mvcc.Revision `json:"revision"`
 	// StartTime is when the read began, or until when a standby had the writes of its source. It is zero in release 0.4.0.
 	StartTime time.Time `json:"start_time,omitzero"`
+	IsStandby bool      `json:"is_standby,omitzero"`
 }
 
 // getCompleteTime returns the time before which Revision has every acknowledged write.
 func (m timeMark) getCompleteTime() time.Time { return cmp.Or(m.StartTime, m.Time) }
+
+// coversTime reports whether Revision omits few enough of the writes before point.
+func (m timeMark) coversTime(point time.Time) bool {
+	distance := point.Sub(m.getCompleteTime())
+	return distance <= maxMarkDistance || m.IsStandby && distance <= maxStandbyMarkDistance
+}
 
 // segmentRecord ends a segment, which has the events above AfterRevision through LastRevision.
 type segmentRecord struct {
@@ -48,6 +55,8 @@ type segmentRecord struct {
 	TimeMarks []timeMark `json:"time_marks"`
 	// PreviousChainTime, in the first segment of a chain, is a time until which the preceding segment's LastRevision was current, or zero.
 	PreviousChainTime time.Time `json:"previous_chain_time,omitzero"`
+	// GapTime is when the chain began, unless it is the archive's first.
+	GapTime time.Time `json:"gap_time,omitzero"`
 	// AllLeasesSince, if not zero, means that the segments from that index through this one have a SetLease for every lease that exists.
 	AllLeasesSince segmentIndex `json:"all_leases_since,omitzero"`
 	BodyChecksum   uint32       `json:"body_checksum"`

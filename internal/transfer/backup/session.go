@@ -20,8 +20,8 @@ import (
 const (
 	// maxSegmentBytes is the uncompressed size at which a segment ends early, and the watch waits for that.
 	maxSegmentBytes = 256 << 20
-	// markInterval is the resolution of a restore to a time.
-	markInterval = 100 * time.Millisecond
+	// markInterval separates the starts of the reads of the revision. It leaves half of maxMarkDistance for their latency.
+	markInterval = maxMarkDistance / 2
 	// finalUploadTimeout limits the upload of the open segment after the session's end.
 	finalUploadTimeout = 10 * time.Second
 )
@@ -131,15 +131,16 @@ func (s *session) getOpenSegment() segmentRecord {
 
 func (s *session) recordTimeMarks(ctx context.Context) error {
 	for ctx.Err() == nil {
+		nextTime := time.Now().Add(min(markInterval, s.Interval))
 		read, err := s.reader.ReadCompleteRevision(ctx)
 		if err != nil {
 			return err
 		}
 		s.mutex.Lock()
-		s.open.TimeMarks = appendTimeMark(s.open.TimeMarks, timeMark{Time: time.Now().UTC(), Revision: read.Revision, StartTime: read.Time.UTC()})
+		s.open.TimeMarks = appendTimeMark(s.open.TimeMarks, timeMark{Time: time.Now().UTC(), Revision: read.Revision, StartTime: read.Time.UTC(), IsStandby: read.IsStandby})
 		s.pendingReads = appendTimeMark(s.pendingReads, timeMark{Time: read.Time.UTC(), Revision: read.Revision})
 		s.mutex.Unlock()
-		_ = wait.SleepFor(ctx, min(markInterval, s.Interval)) // The loop's condition checks ctx.
+		_ = wait.SleepFor(ctx, time.Until(nextTime)) // The loop's condition checks ctx.
 	}
 	return ctx.Err()
 }

@@ -41,6 +41,12 @@ func (s *session) takeSnapshot(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	// The head will name the new snapshot, so the loss of the previous one is visible only now.
+	archive, err := readCatalog(ctx, s.Store)
+	if err != nil {
+		return err
+	}
+	s.reportLostObjects(&archive)
 	taken, path := Snapshot{firstIndex: segmentIndex(s.storedIndex.Load())}, filepath.Join(s.WorkDirectory, "snapshot")
 	defer func() { err = errors.Join(err, os.RemoveAll(path)) }()
 	if err := s.reader.DownloadSnapshot(ctx, path); err != nil {

@@ -16,9 +16,33 @@ func TestMarkOfASlowReadCoversNoLaterTime(t *testing.T) {
 	s := &segment{segmentRecord: segmentRecord{EndTime: getTime(7000), TimeMarks: []timeMark{
 		{StartTime: getTime(900), Time: getTime(901), Revision: 5}, slowRead, {StartTime: getTime(6100), Time: getTime(6101), Revision: 300},
 	}}}
-	for milliseconds, expectedErr := range map[int64]error{1200: nil, 5000: ErrNotArchived, 6050: ErrNotArchived} {
+	for milliseconds, expectedErr := range map[int64]error{1100: nil, 5000: ErrNotArchived, 6050: ErrNotArchived} {
 		p := newPlayer(ExtractOptions{Point: Point{Time: getTime(milliseconds)}}, &catalog{}, Snapshot{}, "")
 		require.ErrorIs(t, p.readTimeMarks(s, true), expectedErr, milliseconds)
 		require.Equal(t, mvcc.Revision(5), p.target)
+	}
+}
+
+func TestTimeOmitsAtMostATenthOfASecond(t *testing.T) {
+	t.Parallel()
+	getTime := time.UnixMilli
+	for name, test := range map[string]struct {
+		pointMilliseconds int64
+		isStandby         bool
+		base              Snapshot
+		expectedErr       error
+	}{
+		"within the limit":             {pointMilliseconds: 1100},
+		"beyond the limit":             {pointMilliseconds: 1101, expectedErr: ErrNotArchived},
+		"standby within its limit":     {pointMilliseconds: 1500, isStandby: true},
+		"standby beyond its limit":     {pointMilliseconds: 1501, isStandby: true, expectedErr: ErrNotArchived},
+		"after a slow snapshot":        {pointMilliseconds: 5010, base: Snapshot{Revision: 6, Time: getTime(5000)}, expectedErr: ErrNotArchived},
+		"after the last write of base": {pointMilliseconds: 5010, base: Snapshot{Revision: 300, Time: getTime(5000)}},
+	} {
+		s := &segment{segmentRecord: segmentRecord{EndTime: getTime(7000), TimeMarks: []timeMark{
+			{StartTime: getTime(1000), Time: getTime(1001), Revision: 5, IsStandby: test.isStandby}, {StartTime: getTime(6100), Time: getTime(6101), Revision: 300},
+		}}}
+		p := newPlayer(ExtractOptions{Point: Point{Time: getTime(test.pointMilliseconds)}}, &catalog{}, test.base, "")
+		require.ErrorIs(t, p.readTimeMarks(s, true), test.expectedErr, name)
 	}
 }

@@ -22,6 +22,8 @@ const (
 type CompleteRevision struct {
 	Revision mvcc.Revision
 	Time     time.Time
+	// IsStandby means that Time is the one until which a standby has the writes of its source.
+	IsStandby bool
 }
 
 // readCompleteRevision returns the time of the call, unless the source is a standby. The writes of a standby are those of its own source.
@@ -32,7 +34,7 @@ func (s *source) readCompleteRevision(ctx context.Context) (result CompleteRevis
 		if err != nil {
 			return result, err
 		} else if copiedTime := time.UnixMicro(int64(status.CompleteMicroseconds)); status.Phase.IsFollowing() && copiedTime.Before(result.Time) {
-			result.Time = copiedTime
+			result.Time, result.IsStandby = copiedTime, true
 		}
 	}
 	result.Revision, err = s.readRevision(ctx)

@@ -48,9 +48,12 @@ func (f ProgressFunc) reportProgress(phase string, done, total int64) {
 
 // backupFile reads the body of a backup file, which is all but its final SHA-256.
 type backupFile struct {
-	file      *os.File
+	file      io.ReaderAt
+	close     func()
 	format    Format
 	sizeBytes int64
+	// acceptsPartialLoad skips checkNotLoading, because later changes can complete the load.
+	acceptsPartialLoad bool
 	// hasHash is false for a truncated file, and for the database in etcd's data directory.
 	hasHash bool
 
@@ -67,21 +70,21 @@ func openBackupFile(ctx context.Context, path string, reportProgress ProgressFun
 		return nil, err
 	}
 	f := &backupFile{file: file, ctx: ctx, reportProgress: reportProgress, hash: sha256.New()}
-	if err := f.detectFormat(); err != nil {
+	f.close = func() { _ = file.Close() } // The file was only read.
+	info, err := file.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = fmt.Errorf("%w: it is not a regular file", ErrUnknownFormat)
+	} else if err == nil {
+		err = f.detectFormat(info.Size())
+	}
+	if err != nil {
 		f.close()
 		return nil, err
 	}
 	return f, nil
 }
 
-func (f *backupFile) detectFormat() error {
-	info, err := f.file.Stat()
-	if err != nil {
-		return err
-	}
-	if !info.Mode().IsRegular() {
-		return fmt.Errorf("%w: it is not a regular file", ErrUnknownFormat)
-	}
+func (f *backupFile) detectFormat(sizeBytes int64) error {
 	var header [etcdfile.HeaderSizeBytes]byte
 	if _, err := f.file.ReadAt(header[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return err
@@ -92,17 +95,15 @@ func (f *backupFile) detectFormat() error {
 	case etcdfile.HasMagic(header):
 		f.format = FormatEtcd
 	default:
-		return fmt.Errorf("%w: it starts with %q", ErrUnknownFormat, header[:min(info.Size(), int64(len(header)))])
+		return fmt.Errorf("%w: it starts with %q", ErrUnknownFormat, header[:min(sizeBytes, int64(len(header)))])
 	}
-	f.sizeBytes, f.hasHash = info.Size(), info.Size()%backupAlignmentBytes == sha256.Size
+	f.sizeBytes, f.hasHash = sizeBytes, sizeBytes%backupAlignmentBytes == sha256.Size
 	f.body = io.NewSectionReader(f.file, 0, f.sizeBytes)
 	if f.hasHash {
 		f.body = io.NewSectionReader(f.file, 0, f.sizeBytes-sha256.Size)
 	}
 	return nil
 }
-
-func (f *backupFile) close() { _ = f.file.Close() } // The file was only read.
 
 // Read reads the body, hashing it and reporting progress.
 func (f *backupFile) Read(buffer []byte) (int, error) {
@@ -212,7 +213,7 @@ func verifyArchiveInPlace(file *backupFile, reader *archive.Reader) (vfs.FS, err
 	if err := reader.Verify(); err != nil {
 		return nil, err
 	}
-	return fs, verifyBackupContents(file.ctx, fs, "", reader.Manifest, statusIndexBytes, false, file.reportProgress)
+	return fs, verifyBackupContents(file.ctx, fs, "", reader.Manifest, statusIndexBytes, file.acceptsPartialLoad, file.reportProgress)
 }
 
 // readEtcdStatus counts keys without remembering them. A finished compaction

@@ -32,30 +32,9 @@ func (r *restorer) importEarlierRevision(ctx context.Context, file *backupFile) 
 		i.reportProgress = func() {
 			r.options.ReportProgress.reportProgress("importing revisions", int64(i.lastRevision), int64(contents.Revision))
 		}
-		sortPath := r.options.FS.PathJoin(r.staged.Path, "sort")
-		err := i.importBatches(ctx, func(queue *importQueue) error {
-			err := contents.visitInRevisionOrder(queue.ctx, sortPath, r.getBudgetBytes()/sortBudgetDivisor, func(event etcdfile.Event) error {
-				if event.Sequence.Revision == contents.Revision {
-					return nil
-				}
-				return queue.addEvent(event)
-			})
-			if err != nil {
-				return err
-			}
-			return contents.visitLastEvents(queue.addEvent)
-		})
-		for _, table := range unversionedTables {
-			if err == nil {
-				err = i.copyTable(ctx, contents.store, table)
-			}
-		}
-		highest, _ := contents.store.GetRevisions()
-		if gap, isUncrossed := contents.store.GetRevisionGaps().Find(highest + 1); isUncrossed {
-			highest = gap.End
-		}
+		err := r.importContents(ctx, i, contents, func([]byte) bool { return true })
 		if err == nil {
-			err = i.endAtEarlierRevision(ctx, contents.Revision, highest)
+			err = i.endAtEarlierRevision(ctx, contents.Revision, contents.getHighestRevision())
 		}
 		if err == nil {
 			err = i.finishImport(ctx)
@@ -69,9 +48,47 @@ func (r *restorer) importEarlierRevision(ctx context.Context, file *backupFile) 
 	})
 }
 
-func (c Contents) visitInRevisionOrder(ctx context.Context, sortPath string, memoryBytes int64, visit func(etcdfile.Event) error) error {
+// importContents imports the records of contents, and its keys for which isSelected is true.
+func (r *restorer) importContents(ctx context.Context, i *importer, contents Contents, isSelected func(key []byte) bool) error {
+	sortPath := r.options.FS.PathJoin(r.staged.Path, "sort")
+	err := i.importBatches(ctx, func(queue *importQueue) error {
+		err := contents.visitInRevisionOrder(queue.ctx, sortPath, r.getBudgetBytes()/sortBudgetDivisor, isSelected, func(event etcdfile.Event) error {
+			if event.Sequence.Revision == contents.Revision {
+				return nil
+			}
+			return queue.addEvent(event)
+		})
+		if err != nil {
+			return err
+		}
+		return contents.visitLastEvents(func(event etcdfile.Event) error {
+			if !isSelected(event.KeyValue.Key) {
+				return nil
+			}
+			return queue.addEvent(event)
+		})
+	})
+	for _, table := range unversionedTables {
+		if err == nil {
+			err = i.copyTable(ctx, contents.store, table)
+		}
+	}
+	return err
+}
+
+// getHighestRevision returns the highest revision that the backup's cluster or its predecessor can have assigned.
+func (c Contents) getHighestRevision() mvcc.Revision {
+	highest, _ := c.store.GetRevisions()
+	if gap, isUncrossed := c.store.GetRevisionGaps().Find(highest + 1); isUncrossed {
+		return gap.End
+	}
+	return highest
+}
+
+func (c Contents) visitInRevisionOrder(ctx context.Context, sortPath string, memoryBytes int64, isSelected func(key []byte) bool, visit func(etcdfile.Event) error) error {
 	addKeys := func(addRow rowFunc) error {
 		return c.visitVersions(ctx, mvcc.KeyRange{}, func(versions []mvcc.Version) (addErr error) {
+			versions = slices.DeleteFunc(versions, func(version mvcc.Version) bool { return !isSelected(version.Key) })
 			err := c.store.ReadValues(versions, func(index int, value []byte) {
 				sequence, err := binary.Append(nil, binary.BigEndian, versions[index].Sequence)
 				addErr = cmp.Or(addErr, err, addRow(sequence, versions[index].AppendKeyValue(nil, value, 0)))

@@ -48,15 +48,31 @@ func Replay(ctx context.Context, options ReplayOptions) error {
 		return err
 	}
 	defer file.close()
-	r := &restorer{options: RestoreOptions{FS: vfs.Default, IndexBytes: options.IndexBytes, ValueStoreBytes: options.ValueStoreBytes}, acceptsPartialLoad: true}
-	return r.editTemporaryCopy(ctx, file, filepath.Join(filepath.Dir(options.OutputPath), "replay"), func(ctx context.Context) error {
-		if revision, _ := r.store.GetRevisions(); revision != options.BackupRevision {
-			return fmt.Errorf("%w: it has revision %d, expected %d", ErrDamaged, revision, options.BackupRevision)
+	r := &restorer{}
+	return r.replayFile(ctx, file, options, func(ctx context.Context) error {
+		if err := options.checkRevision(r.store); err != nil {
+			return err
 		}
+		return r.importChanges(ctx, options, &changeImporter{})
+	})
+}
+
+func (o *ReplayOptions) checkRevision(backup *mvcc.Store) error {
+	if revision, _ := backup.GetRevisions(); revision != o.BackupRevision {
+		return fmt.Errorf("%w: it has revision %d, expected %d", ErrDamaged, revision, o.BackupRevision)
+	}
+	return nil
+}
+
+// replayFile saves the store that results from extractFile and fillStore.
+func (r *restorer) replayFile(ctx context.Context, file *backupFile, options ReplayOptions, fillStore func(context.Context) error) error {
+	r.options.FS, r.options.IndexBytes, r.options.ValueStoreBytes = vfs.Default, options.IndexBytes, options.ValueStoreBytes
+	file.acceptsPartialLoad = true
+	return r.editTemporaryCopy(ctx, file, filepath.Join(filepath.Dir(options.OutputPath), "replay"), func(ctx context.Context) error {
 		if err := r.upgradeFormat(); err != nil {
 			return err
 		}
-		if err := r.importChanges(ctx, options); err != nil {
+		if err := fillStore(ctx); err != nil {
 			return err
 		}
 		if err := r.endReplayedLoad(); err != nil {
@@ -66,8 +82,8 @@ func Replay(ctx context.Context, options ReplayOptions) error {
 	})
 }
 
-func (r *restorer) importChanges(ctx context.Context, options ReplayOptions) error {
-	c := &changeImporter{firstLogIndex: r.log.GetLastIndex() + 1}
+func (r *restorer) importChanges(ctx context.Context, options ReplayOptions, c *changeImporter) error {
+	c.firstLogIndex = r.log.GetLastIndex() + 1
 	var err error
 	c.authState, err = auth.LoadState(r.store)
 	leasesErr := lease.VisitRecords(r.store, func(record lease.Record) { options.VisitLease(record.ID) })
@@ -96,6 +112,8 @@ func (r *restorer) importChanges(ctx context.Context, options ReplayOptions) err
 type changeImporter struct {
 	queue        *importQueue
 	lastSequence mvcc.Sequence
+	// lastEvents is nil unless the store lacks the keys that it has.
+	lastEvents *lastEventTable
 	// firstLogIndex is above every index in the backup, and below those of a cluster that is restored from the output.
 	firstLogIndex uint64
 	// authState and tenants belong to the goroutine that writes.
@@ -103,12 +121,20 @@ type changeImporter struct {
 	tenants   tenant.Registry
 }
 
+// getNextSequence returns the sequence of event, which follows the event at previous.
+func getNextSequence(previous mvcc.Sequence, event changes.Change) mvcc.Sequence {
+	if previous.Revision != event.Revision {
+		return mvcc.Sequence{Revision: event.Revision}
+	}
+	return previous.GetSuccessor()
+}
+
 func (c *changeImporter) addChange(change changes.Change) error {
 	id, ttlSeconds := change.Lease, change.TTLSeconds
 	switch change.Kind {
 	case changes.Put, changes.Delete:
-		if c.lastSequence = c.lastSequence.GetSuccessor(); c.lastSequence.Revision != change.Revision {
-			c.lastSequence = mvcc.Sequence{Revision: change.Revision}
+		if c.lastSequence = getNextSequence(c.lastSequence, change); c.lastEvents != nil && !c.lastEvents.isNeeded(change, c.lastSequence) {
+			return nil
 		}
 		return c.queue.addEvent(etcdfile.Event{Sequence: c.lastSequence, IsDelete: change.Kind == changes.Delete, KeyValue: &mvccpb.KeyValue{
 			Key: bytes.Clone(change.Key), Value: change.Value, CreateRevision: int64(change.CreateRevision), Version: change.Version, Lease: int64(id),

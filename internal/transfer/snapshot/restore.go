@@ -129,8 +129,6 @@ type restorer struct {
 	options   RestoreOptions
 	directory *datadir.Directory
 	staged    datadir.Generation
-	// acceptsPartialLoad skips checkNotLoading, because later changes can complete the load.
-	acceptsPartialLoad bool
 	// log and store are open during editStore.
 	log   *raftlog.Log
 	store *mvcc.Store
@@ -148,7 +146,7 @@ func (r *restorer) extractFile(file *backupFile) (digest []byte, err error) {
 			return nil, err
 		}
 		verifyState := func() error {
-			return verifyBackupContents(file.ctx, r.options.FS, r.staged.Path, reader.Manifest, r.options.IndexBytes, r.acceptsPartialLoad, file.reportProgress)
+			return verifyBackupContents(file.ctx, r.options.FS, r.staged.Path, reader.Manifest, r.options.IndexBytes, file.acceptsPartialLoad, file.reportProgress)
 		}
 		if err := extractArchive(r.directory, r.staged, reader, 0, func(step func() error) error { return step() }, verifyState); err != nil {
 			return nil, err
@@ -192,7 +190,7 @@ func (r *restorer) restoreFile(ctx context.Context, file *backupFile) error {
 	return err
 }
 
-// editTemporaryCopy extracts and verifies file in a new data directory at path, and then calls editStore.
+// editTemporaryCopy calls extractFile in a new data directory at path, and then editStore.
 func (r *restorer) editTemporaryCopy(ctx context.Context, file *backupFile, path string, edit func(context.Context) error) (err error) {
 	if err := file.checkHasHash(); err != nil {
 		return err

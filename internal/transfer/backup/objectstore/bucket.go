@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -60,6 +61,26 @@ func (b *bucketStore) putObject(ctx context.Context, name string, content *io.Se
 func (b *bucketStore) OpenObject(ctx context.Context, name string) (io.ReadCloser, error) {
 	content, _, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, minio.GetObjectOptions{})
 	return content, b.describeError(name, err)
+}
+
+func (b *bucketStore) OpenRanges(ctx context.Context, name string) (RangeReader, error) {
+	info, err := b.client.StatObject(ctx, b.bucket, b.prefix+name, minio.StatObjectOptions{})
+	if err != nil {
+		return RangeReader{}, b.describeError(name, err)
+	}
+	cache := newBlockCache(info.Size, func(block []byte, offset int64) error {
+		var options minio.GetObjectOptions
+		if err := options.SetRange(offset, offset+int64(len(block))-1); err != nil {
+			return err
+		}
+		content, _, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, options)
+		if err == nil {
+			_, err = io.ReadFull(content, block)
+			err = errors.Join(err, content.Close())
+		}
+		return b.describeError(name, err)
+	})
+	return RangeReader{io.NewSectionReader(cache, 0, info.Size), io.NopCloser(nil)}, nil
 }
 
 func (b *bucketStore) ListObjects(ctx context.Context, directory string) (names []string, _ error) {

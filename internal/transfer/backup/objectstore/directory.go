@@ -59,6 +59,18 @@ func (d directoryStore) OpenObject(_ context.Context, name string) (io.ReadClose
 	return os.Open(d.getPath(name))
 }
 
+func (d directoryStore) OpenRanges(_ context.Context, name string) (RangeReader, error) {
+	file, err := os.Open(d.getPath(name))
+	if err != nil {
+		return RangeReader{}, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return RangeReader{}, errors.Join(err, file.Close())
+	}
+	return RangeReader{io.NewSectionReader(file, 0, info.Size()), file}, nil
+}
+
 func (d directoryStore) ListObjects(_ context.Context, directory string) (names []string, _ error) {
 	entries, err := os.ReadDir(d.getPath(directory))
 	for _, entry := range entries {

@@ -19,10 +19,18 @@ type Store interface {
 	ReplaceObject(ctx context.Context, name string, content *io.SectionReader) error
 	// OpenObject returns fs.ErrNotExist if the name is not in use.
 	OpenObject(ctx context.Context, name string) (io.ReadCloser, error)
+	// OpenRanges is OpenObject for random access.
+	OpenRanges(ctx context.Context, name string) (RangeReader, error)
 	// ListObjects returns the names in directory in ascending order, each starting with directory and a slash.
 	ListObjects(ctx context.Context, directory string) ([]string, error)
 	// DeleteObject also accepts a name that is not in use.
 	DeleteObject(ctx context.Context, name string) error
+}
+
+// RangeReader reads any part of an object. It is safe for concurrent use.
+type RangeReader struct {
+	*io.SectionReader
+	io.Closer
 }
 
 // Open returns the store at location, which is a directory or s3://BUCKET/PREFIX. s3Endpoint is the URL of that bucket's server.
