@@ -80,6 +80,8 @@ func (m *Monitor) JudgeLeader() Verdict {
 		}
 		// A voter that requests a measurement is probably about to agree. Without it, two majorities would choose different candidates.
 		mayCampaign := peer.report.RequestsMeasurement && peer.report.Score.Commit.isBounded()
+		// An exhausted voter does not campaign first if this one can commit without it.
+		mayCampaign = mayCampaign && (!peer.report.Score.IsDiskExhausted || state.IsDiskExhausted)
 		if order := compareLogPositions(peer.report.LastEntry, state.LastEntry); mayCampaign && (order > 0 || (order == 0 && id < m.config.ID)) {
 			verdict = VerdictVote
 		}

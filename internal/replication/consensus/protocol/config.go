@@ -117,7 +117,7 @@ type Limits struct {
 	LeaderQueueBytes int
 	// UnappliedBytes limits the entries that the leader has appended and not yet applied.
 	UnappliedBytes int
-	// UnwrittenBytes limits the entries that a follower has received and not yet synced.
+	// UnwrittenBytes limits the entries that a member has not yet synced, with the responses that wait for them.
 	UnwrittenBytes int
 	// WindowBytes limits the unacknowledged entries of each follower.
 	WindowBytes int

@@ -395,8 +395,10 @@ func (c *Core) handleRaftMessage(from NodeID, message raftMessage) {
 	messageType := message.GetType()
 	// The library answers a heartbeat of an earlier term through the disk's queue.
 	isHeartbeat := (messageType == raftpb.MsgHeartbeat && message.GetTerm() >= c.term) || messageType == raftpb.MsgHeartbeatResp
+	// A leader has a bounded number of entries to commit, and a later term ends its leadership once.
+	isNeededByLeader := c.leading != nil && (messageType == raftpb.MsgAppResp || message.GetTerm() > c.term)
 	// While the disk is behind, messages that add to its queue are dropped. The leader resends entries.
-	isOverLimit := c.leading == nil && !isHeartbeat && c.writes.unwrittenBytes > c.Limits.UnwrittenBytes
+	isOverLimit := !isHeartbeat && !isNeededByLeader && c.isDiskQueueFull()
 	if isOverLimit || (messageType == raftpb.MsgApp && c.refusesEntries()) || !c.acceptsRaftMessage(from, message) || !c.filterWithoutData(message.Message) {
 		return
 	}

@@ -141,8 +141,12 @@ func runDiscardSchedule(s *simulation) {
 	}
 	s.faultPercent = s.random.IntN(2)
 	for _, holder := range m[:len(m)-1] {
-		holder.process.stalledSnapshotReceivers = []NodeID{full.id}
+		// A snapshot of 2 bytes has garbage, with which it does not fit.
+		holder.process.stalledSnapshotReceivers, holder.snapshotBytes = []NodeID{full.id}, 1+s.random.Int64N(2)
+		// Garbage in the log needs a compaction first, which cannot commit once the leader of three voters is dead.
+		s.schedule(s.random.Int64N(15*electionTime), func() { holder.canDefragment = holder.canDefragment || len(m) == 5 || m[0].process != nil })
 	}
+	full.maxSnapshotBytes = 1
 	full.exhaustDiskWithRoomForASnapshot()
 	m[0].commitWrites(1+s.random.IntN(5), 100)
 	s.waitUntil("the member has discarded its data", full.hasDiscardedData)
@@ -150,6 +154,10 @@ func runDiscardSchedule(s *simulation) {
 	s.faultPercent = 0
 	applyToAll((*machine).kill, m[:len(m)/2]...)
 	for _, holder := range m[len(m)/2 : len(m)-1] {
+		if s.isChosen(50) {
+			// A later compaction has left new garbage.
+			holder.snapshotBytes, holder.canDefragment = 2, true
+		}
 		if holder.process.stalledSnapshotReceivers = nil; s.isChosen(70) || holder.getCore().getPeer(full.id).isSendingSnapshot {
 			holder.kill()
 			holder.start()

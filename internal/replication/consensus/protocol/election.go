@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"levee.example/levee/internal/replication/leadership"
+	"levee.example/levee/internal/storage/raftlog"
 )
 
 // maxElectionBackoffExponent limits the duration of one election to 8 election timeouts.
@@ -29,6 +30,9 @@ type electionState struct {
 	// noCampaignUntil is the first tick at which this member campaigns again after it has stepped down.
 	noCampaignUntil int64
 	isProbing       bool
+	// lostLeader is the last leader that this member has forgotten. An electionPriority applies until the tick priorityUntil.
+	lostLeader    NodeID
+	priorityUntil int64
 }
 
 // SetProbing reports whether the Host holds peer messages back for its handshakes with the voters. The member starts
@@ -70,6 +74,7 @@ func (c *Core) scheduleCampaign() {
 
 // forgetLeader lets this member grant votes, and makes it campaign soon.
 func (c *Core) forgetLeader() {
+	c.election.lostLeader, c.election.priorityUntil = c.leader, c.now+c.ElectionTicks
 	c.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 	c.scheduleCampaign()
 }
@@ -92,6 +97,9 @@ func (c *Core) tickElection() {
 }
 
 func (c *Core) startPreVote() {
+	if c.getElectionPriority() == priorityLow {
+		return
+	}
 	// A pre-vote waits for the disk, so a stalled disk would accumulate them.
 	if c.recovery.isVerified && c.canCampaignWithoutPoll() && c.now >= c.election.noCampaignUntil && c.writes.running == nil && (!c.election.isProbing || c.isSoleVoter()) {
 		c.startCampaign(c.raft.Campaign)
@@ -126,7 +134,9 @@ func (c *Core) stepPreVoteRequest(request *raftpb.Message) {
 	if c.leader != 0 && request.GetTerm() > c.term && c.health.monitor.IsLeaderSilent() {
 		c.forgetLeaderForCandidate()
 	}
-	c.stepRaft(request)
+	if c.getElectionPriority() != priorityHigh || isOlder(c.lastEntry, raftlog.EntryID{Index: request.GetIndex(), Term: request.GetLogTerm()}) {
+		c.stepRaft(request)
+	}
 }
 
 // canCampaign requires a configuration that is not known to be obsolete, and

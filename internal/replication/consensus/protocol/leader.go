@@ -44,8 +44,8 @@ type leaderState struct {
 	selector     *leadership.Selector
 	// operatorTransferee is the member that an operator has asked to lead, or zero.
 	operatorTransferee NodeID
-	// nextExhaustedTransferAt is the first tick at which transferFromExhaustedDisk may start another transfer.
-	nextExhaustedTransferAt int64
+	// nextDiskTransferAt is the first tick at which transferFromUnfitDisk may start another transfer.
+	nextDiskTransferAt int64
 
 	// countsDemotedVoter is true from an election with unanimousCampaign.needsDemotedVoter until this leader proposes a demotion.
 	countsDemotedVoter bool
@@ -161,7 +161,7 @@ func (c *Core) tickLeader() {
 		return
 	}
 	c.tickSelector()
-	c.transferFromExhaustedDisk()
+	c.transferFromUnfitDisk()
 	if c.now%TicksPerHeartbeat == 0 {
 		c.promoteJoiningMembers()
 		c.reviewDemotions()

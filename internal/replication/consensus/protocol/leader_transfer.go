@@ -3,7 +3,7 @@ package protocol
 import (
 	"fmt"
 
-	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/replication/consensus/membership"
 	"levee.example/levee/internal/replication/leadership"
 )
 
@@ -18,6 +18,9 @@ const stepDownElectionTimeouts = 4
 func (c *Core) TransferLeadership(transferee NodeID) (NodeID, error) {
 	if c.leading == nil {
 		return 0, ErrNotLeader
+	}
+	if transferee != 0 && c.cluster.IsVoter(transferee) && !c.isDiskExhausted() && c.leading.getFollower(transferee).diskSpace.space == DiskSpaceExhausted {
+		return 0, fmt.Errorf("%w: the disk of member %s is exhausted", ErrBadTransferee, transferee)
 	}
 	if c.leading.operatorTransferee = transferee; transferee == 0 {
 		transferee = c.chooseMostCurrentVoter()
@@ -64,24 +67,26 @@ func (c *Core) listPossibleSuccessors() (followers []leadership.Follower) {
 	return followers
 }
 
-// transferFromExhaustedDisk replaces the selector before Format4, where that has no reports. A forwarded batch
-// has no charge then, so this leader would fill its reserve. A failed transfer is followed by an election timeout without one.
-func (c *Core) transferFromExhaustedDisk() {
-	if c.leading == nil || c.known.GetFormat() >= version.Format4 || !c.isDiskExhausted() ||
-		c.now < c.leading.nextExhaustedTransferAt || c.raft.BasicStatus().LeadTransferee != 0 {
-		return
+func (c *Core) hasResponsiveMajority() bool {
+	var responsiveCount int
+	voterIDs := c.cluster.GetVoterIDs()
+	for _, id := range voterIDs {
+		if c.isResponsive(id) {
+			responsiveCount++
+		}
 	}
-	if successor := c.chooseMostCurrentVoter(); successor != 0 && c.leading.getFollower(successor).diskSpace.space != DiskSpaceExhausted {
-		c.Logger.Warn("transferring leadership", "reason", "the disk is exhausted", "successor", successor)
-		c.leading.operatorTransferee, c.leading.nextExhaustedTransferAt = 0, c.now+2*c.ElectionTicks
-		c.startTransfer(successor)
-	}
+	return membership.IsMajority(responsiveCount, len(voterIDs))
 }
 
 // tickSelector runs after each tick of the library. That cancels a transfer after an election timeout,
 // which can be less than a round trip, so the transfer is renewed before another entry can be appended.
 func (c *Core) tickSelector() {
-	action, transfer := c.leading.selector.Tick(c.listPossibleSuccessors())
+	successors := c.listPossibleSuccessors()
+	if !c.hasResponsiveMajority() {
+		// The library is about to end this leadership, and a transfer would restart its timer. The others then elect among all voters.
+		successors = nil
+	}
+	action, transfer := c.leading.selector.Tick(successors)
 	switch action {
 	case leadership.ActionNone:
 	case leadership.ActionStartTransfer:

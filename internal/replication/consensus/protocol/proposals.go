@@ -332,8 +332,8 @@ func (c *Core) proposeEntries() {
 		}
 		leading.entryBuffer = data
 		isOverLimit := leading.unappliedBytes > 0 && leading.unappliedBytes+len(data) > c.Limits.UnappliedBytes
-		if isOverLimit || c.raft.Propose(data) != nil {
-			// Too much is unapplied, or leadership is being transferred.
+		if isOverLimit || c.isDiskQueueFull() || c.raft.Propose(data) != nil {
+			// Too much is unapplied or unwritten, or leadership is being transferred.
 			leading.isProposingBlocked = true
 			return
 		}

@@ -155,6 +155,7 @@ func (p *process) startCore(identity Identity) {
 		return err
 	})
 	if isOpen {
+		p.core.SetReplacementBytes(p.machine.maxSnapshotBytes)
 		p.schedule(p.simulation.random.Int64N(tickTime), p.tick)
 	}
 }
@@ -180,6 +181,9 @@ func (p *process) tick() {
 	}
 	if p.core.now%(2*TicksPerHeartbeat) == 0 && p.core.writes.snapshot == nil {
 		m.deleteSegmentsBefore(p.core.PlanRetention(DiskUsage{FirstNeededSegment: m.GetFirstNeededSegment(), SnapshotSizeBytes: m.snapshotBytes, FreeBytes: 1 << 40}))
+		if neededBytes := p.core.GetNeededSnapshotBytes(); neededBytes > 0 && m.canDefragment {
+			p.schedule(electionTime, func() { m.snapshotBytes = min(m.snapshotBytes, neededBytes) })
+		}
 	}
 	p.schedule(tickTime-5+s.random.Int64N(11), p.tick)
 }
@@ -313,9 +317,10 @@ func (p *process) StartSnapshot(to NodeID, term uint64) {
 	s, target := p.simulation, p.machine.resolvePeer(to)
 	finish := func(isSuccess bool) { p.schedule(s.drawDelay(), func() { p.core.FinishSnapshot(to, isSuccess) }) }
 	snapshot := &simulatedSnapshot{store: p.machine.store, target: &target.simulatedDisk, onInstalled: func() { s.statistics.snapshots++ }}
+	isTooLarge := target.maxSnapshotBytes != 0 && p.machine.snapshotBytes > target.maxSnapshotBytes
 	s.schedule(s.random.Int64N(3*electionTime), func() {
 		receiver := target.process
-		if receiver == nil || receiver.core == nil || !s.isReachable(p.machine, target) {
+		if receiver == nil || receiver.core == nil || isTooLarge || !s.isReachable(p.machine, target) {
 			finish(false)
 			return
 		}

@@ -255,6 +255,10 @@ type machine struct {
 	isPaused, isThrottled, isDiskStalled        bool
 	// snapshotBytes is DiskUsage.SnapshotSizeBytes.
 	snapshotBytes int64
+	// canDefragment reduces snapshotBytes to GetNeededSnapshotBytes, after an election timeout.
+	canDefragment bool
+	// maxSnapshotBytes, if not zero, is the largest snapshot that fits on the disk. It is the argument of SetReplacementBytes at each start.
+	maxSnapshotBytes int64
 	// syncTime is added to each write of the log.
 	syncTime int64
 	// applyTime is added to each apply step. linkDelay is added to each message from or to the machine.

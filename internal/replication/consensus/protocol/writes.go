@@ -35,6 +35,9 @@ type incomingSnapshot struct {
 	isAccepted bool
 }
 
+// isDiskQueueFull reports whether this member must take no further entry, and no request whose response waits for the disk.
+func (c *Core) isDiskQueueFull() bool { return c.writes.unwrittenBytes > c.Limits.UnwrittenBytes }
+
 func (c *Core) getPendingAppend() *AppendWork {
 	if c.writes.pending == nil {
 		c.writes.pending = &AppendWork{}
