@@ -19,14 +19,20 @@ var ErrOtherCopiesUnconfirmed = errors.New("the other voters are not known to ha
 
 // CheckOtherCopies returns nil once every majority of the voters includes another member that runs with undamaged data.
 // The member of identity must be stopped. Of two members that call it, at most one then counts the other.
-// It uses only the options of the peer transport.
-func CheckOtherCopies(options Options, identity protocol.Identity) error {
+// A member that has lost its identity passes one without a NodeID, whose Known is the state in its store, or zero.
+// It uses only the options of the peer transport, the name and the initial cluster.
+func CheckOtherCopies(options Options, identity protocol.Identity) (err error) {
 	options.applyDefaults()
 	n := newNode(options)
 	defer n.shutDown()
 	defer n.cancel(ErrStopped)
 	ctx, cancel := context.WithTimeout(n.ctx, otherCopiesTimeout)
 	defer cancel()
+	if identity.NodeID == 0 && identity.Known.ClusterID == 0 {
+		if identity.Known, err = n.queryOwnCluster(ctx); err != nil {
+			return err
+		}
+	}
 	answers, startQueries := n.newPeerQueries(ctx, identity.NodeID)
 	newest, hasData := identity.Known, map[NodeID]bool{}
 	for startQueries(newest.Members...); ; startQueries(newest.Members...) {
@@ -44,6 +50,27 @@ func CheckOtherCopies(options Options, identity protocol.Identity) error {
 			hasData[answer.id] = isOwnCluster && !answer.description.IsDamaged
 			if isOwnCluster && known.Index > newest.Index {
 				newest = known
+			}
+		}
+	}
+}
+
+// queryOwnCluster returns the state of the first initial member that lists this one in a founded cluster.
+func (n *Node) queryOwnCluster(ctx context.Context) (membership.State, error) {
+	initial, err := membership.NewInitialState(n.options.InitialCluster, n.options.InitialClusterToken)
+	if err != nil {
+		return membership.State{}, fmt.Errorf("--initial-cluster: %w", err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, startQueries := n.newPeerQueries(ctx, 0)
+	for startQueries(initial.Members...); ; {
+		select {
+		case <-ctx.Done():
+			return membership.State{}, fmt.Errorf("%w, because no member of --initial-cluster runs and lists this one", ErrOtherCopiesUnconfirmed)
+		case answer := <-answers:
+			if _, isListed := n.findOwnMember(answer.description.Known); isListed && answer.description.Known.ClusterID != 0 {
+				return answer.description.Known, nil
 			}
 		}
 	}

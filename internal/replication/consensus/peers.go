@@ -175,7 +175,9 @@ func (h *peerHandler) SetIncarnation(id, incarnation uint64) {
 }
 
 func (h *peerHandler) HandleConnected(id uint64, lane peer.Lane) {
-	if n := (*Node)(h); lane != peer.LaneProbe && n.lockCore() {
+	if n := (*Node)(h); lane == peer.LaneProbe {
+		n.updateProbeSize()
+	} else if n.lockCore() {
 		n.refusalReason = ""
 		n.core.HandleConnected(NodeID(id))
 		n.unlock()

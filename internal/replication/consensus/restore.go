@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -49,6 +50,7 @@ func NewRestoredCluster(options RestoreOptions) (clusterState, identity []byte, 
 	if options.ReplacesClusterID != 0 && options.ReplacesClusterID != state.SourceClusterID {
 		state.PredecessorIDs = []uint64{options.ReplacesClusterID}
 	}
+	state.FoundingPredecessorID = cmp.Or(options.ReplacesClusterID, state.SourceClusterID)
 	state.BaseIndex, state.Index, state.Term = options.Applied.Index, options.Applied.Index, options.Applied.Term
 	state.Format, state.NeedsRevisionBump = version.MaxFormat, true
 	state.RestoreID = xxhash.Sum64(append(state.Encode(), options.Seed...)) | 1

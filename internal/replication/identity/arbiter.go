@@ -95,14 +95,28 @@ func (a *Arbiter) ListPredecessorIDs(cluster membership.State) []uint64 {
 	return cluster.GetPredecessorIDs()
 }
 
+// GetFoundingPredecessorID returns what this member presents as Caller.FoundingPredecessorID.
+func (a *Arbiter) GetFoundingPredecessorID(cluster membership.State) uint64 {
+	if cluster.FoundingPredecessorID == a.start.ReplacesClusterID {
+		return 0
+	}
+	return cluster.FoundingPredecessorID
+}
+
+// isReplacedBy reports whether other names cluster as a predecessor, in what may be the operator's later statement.
+// If cluster names other too, it has done so after other's founding. Two statements from after the foundings cannot be ordered.
+func (a *Arbiter) isReplacedBy(cluster membership.State, other Caller) bool {
+	isSuperseded := other.FoundingPredecessorID == cluster.ClusterID && slices.Contains(a.ListPredecessorIDs(cluster), other.ClusterID)
+	return slices.Contains(other.PredecessorIDs, cluster.ClusterID) && !isSuperseded
+}
+
 // GetRecord returns what the next process must pass to NewArbiter.
 func (a *Arbiter) GetRecord() Record { return a.record }
 
 // ObserveCaller takes the handshake of a member of another cluster. isDirectoryCurrent
 // is false while this member's data directory may be a leftover of an abandoned restore.
 func (a *Arbiter) ObserveCaller(cluster membership.State, isDirectoryCurrent bool, caller Caller, now int64) Verdict {
-	// This holds even if this cluster names the caller's too, because the two statements cannot be ordered.
-	isReplaced := slices.Contains(caller.PredecessorIDs, cluster.ClusterID)
+	isReplaced := a.isReplacedBy(cluster, caller)
 	if cluster.RestoreID == 0 || caller.ClusterID == 0 || !caller.DialsVoter || cluster.HasReplaced(caller.ClusterID) || (!isReplaced && !cluster.MayReplace(caller.ClusterID)) {
 		return VerdictUnrelated
 	}
@@ -130,7 +144,7 @@ func (a *Arbiter) ObserveAcceptor(cluster membership.State, acceptor Caller) {
 		return
 	}
 	// An acceptor that has no leader and cannot vote may itself have the directory of an abandoned restore.
-	isReplaced := slices.Contains(acceptor.PredecessorIDs, clusterID) && (acceptor.HasLeader || acceptor.CanVote)
+	isReplaced := a.isReplacedBy(cluster, acceptor) && (acceptor.HasLeader || acceptor.CanVote)
 	if isReplaced || (acceptor.HasLeader && slices.Contains(a.ListPredecessorIDs(cluster), acceptor.ClusterID)) {
 		a.confirmConflict(acceptor.ClusterID)
 	}

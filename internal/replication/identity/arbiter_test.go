@@ -7,7 +7,6 @@ import (
 
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 const (
@@ -204,17 +203,51 @@ func TestLeftoverFlagLetsNoAbandonedRestoreServe(t *testing.T) {
 	require.NotEmpty(t, arbiter.FindSuspensionReason(cluster, false))
 }
 
+// newRestoreCaller returns a member without a quorum of a restore of the cluster ownID. If hasReturned, the operator has since chosen that restore again.
+func newRestoreCaller(t *testing.T, hasReturned bool) Caller {
+	restore := membership.State{ClusterID: otherID, RestoreID: restoreID, SourceClusterID: ownID, FoundingPredecessorID: ownID, Format: version.Format5}
+	if hasReturned {
+		arbiter := NewArbiter(7, Record{}, Start{ReplacesClusterID: ownID}, lifetimeTicks)
+		require.Zero(t, arbiter.GetFoundingPredecessorID(restore), "a due replacement is not presented")
+		restore = applyDueChange(t, &arbiter, restore)
+	}
+	arbiter := NewArbiter(7, Record{}, Start{}, lifetimeTicks)
+	return Caller{
+		NodeID: 7, ClusterID: otherID, VoterCount: 3, DialsVoter: true, CanBeSuspended: true,
+		PredecessorIDs: arbiter.ListPredecessorIDs(restore), FoundingPredecessorID: arbiter.GetFoundingPredecessorID(restore),
+	}
+}
+
 func TestAbandonedRestoreSuspendsNoRestoredCluster(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "the abandoned restore has suspended the cluster in use", func(t *testing.T) {
-		cluster := newRestoredCluster()
-		cluster.IsRestoreComplete = true
-		arbiter := NewArbiter(ownNodeID, Record{}, Start{ReplacesClusterID: otherID}, lifetimeTicks)
-		cluster = applyDueChange(t, &arbiter, cluster)
-		require.Empty(t, arbiter.FindSuspensionReason(cluster, false))
+	cluster := newRestoredCluster()
+	cluster.IsRestoreComplete = true
+	arbiter := NewArbiter(ownNodeID, Record{}, Start{ReplacesClusterID: otherID}, lifetimeTicks)
+	cluster = applyDueChange(t, &arbiter, cluster)
+	abandoned := newRestoreCaller(t, false)
+	for _, arbiter := range []Arbiter{arbiter, NewArbiter(ownNodeID, Record{}, Start{}, lifetimeTicks)} {
+		for _, abandoned.CanVote = range []bool{false, true} {
+			require.Equal(t, VerdictSuspendCaller, arbiter.ObserveCaller(cluster, true, abandoned, 0))
+			arbiter.ObserveAcceptor(cluster, abandoned)
+			require.Empty(t, arbiter.FindSuspensionReason(cluster, false), "the abandoned restore has suspended the cluster in use")
+		}
+	}
+}
 
-		abandoned := Caller{NodeID: 7, ClusterID: otherID, VoterCount: 3, DialsVoter: true, CanBeSuspended: true, PredecessorIDs: []uint64{ownID}}
-		arbiter.ObserveCaller(cluster, true, abandoned, 0)
-		require.Empty(t, arbiter.FindSuspensionReason(cluster, false), "the abandoned restore has suspended the cluster in use")
-	})
+func TestRestoreSuspendsItsPredecessorUnlessThatHasTheLaterStatement(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isAbandoned, hasReturned, hasLeader bool
+	}{
+		"restore that was never abandoned":          {},
+		"operator has returned to the restore":      {isAbandoned: true, hasReturned: true},
+		"restore has served again without the flag": {isAbandoned: true, hasLeader: true},
+	} {
+		arbiter, cluster, caller := NewArbiter(ownNodeID, Record{}, Start{}, lifetimeTicks), newRestoredCluster(), newRestoreCaller(t, test.hasReturned)
+		if caller.HasLeader = test.hasLeader; test.isAbandoned {
+			cluster.PredecessorIDs = []uint64{sourceID, otherID}
+		}
+		arbiter.ObserveCaller(cluster, true, caller, 0)
+		require.NotEmpty(t, arbiter.FindSuspensionReason(cluster, false), name)
+	}
 }

@@ -20,6 +20,8 @@ type Caller struct {
 	CanBeSuspended bool
 	// PredecessorIDs are the clusters that the caller's replaces.
 	PredecessorIDs []uint64
+	// FoundingPredecessorID is the one of them that only its restore has named, before the caller's cluster had an ID, or zero.
+	FoundingPredecessorID uint64
 }
 
 type conflictingClusterHandshake struct {

@@ -6,7 +6,7 @@ import (
 	"levee.example/levee/internal/replication/consensus/membership"
 )
 
-// ProbeSizeBytes is the size to which the Host pads a Probe. It exceeds a jumbo frame, so a wrong MTU loses probes as it loses entries.
+// ProbeSizeBytes is the least size to which the Host pads a Probe. It exceeds a jumbo frame, so a wrong MTU loses probes as it loses entries.
 const ProbeSizeBytes = 9216
 
 // NodeID identifies a member.

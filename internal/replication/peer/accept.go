@@ -20,8 +20,8 @@ import (
 
 const (
 	readBufferBytes = 32 << 10
-	// maxHelloBytes limits what a connection can send before it is authorized.
-	maxHelloBytes = 8 << 10
+	// maxHelloBytes limits what a connection can send before it is authorized. It covers 64 voters and 4 KiB of peer URLs.
+	maxHelloBytes = 16 << 10
 	// pingsPerTimeout is the number of pings that a connection may miss before it is closed.
 	pingsPerTimeout = 4
 )

@@ -25,6 +25,7 @@ func (m *Member) checkOtherCopies(identity protocol.Identity) error {
 		return err
 	}
 	err = consensus.CheckOtherCopies(consensus.Options{
+		Name: settings.Name, InitialCluster: settings.InitialCluster, InitialClusterToken: settings.InitialClusterToken,
 		AdvertisePeerURLs: settings.AdvertisePeerURLs.GetStrings(), GetPeerClientTLS: getClientTLS,
 		HeartbeatInterval: settings.GetHeartbeatInterval(), ElectionTimeout: settings.GetElectionTimeout(), Logger: m.logger,
 	}, identity)

@@ -126,13 +126,16 @@ func (m *Member) quarantineIfCorrupt() error {
 	if !hasOtherCopy {
 		return errors.New("no other voter has this member's data, so it is left in place: restore a backup with `levee snapshot restore`")
 	}
-	if hasIdentity {
-		err = m.checkOtherCopies(*identity)
-	} else {
-		err = consensus.MarkIdentityLost(m.storage.directory)
+	if !hasIdentity {
+		identity = &protocol.Identity{Known: m.storage.storedCluster}
 	}
-	if err != nil {
+	if err := m.checkOtherCopies(*identity); err != nil {
 		return err
+	}
+	if !hasIdentity {
+		if err := consensus.MarkIdentityLost(m.storage.directory); err != nil {
+			return err
+		}
 	}
 	if err := m.storage.directory.Quarantine(); err != nil {
 		return err

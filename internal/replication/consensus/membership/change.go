@@ -182,6 +182,9 @@ func (s State) replaceCluster(clusterID uint64) State {
 	if ids := s.GetPredecessorIDs(); !slices.Contains(ids, clusterID) {
 		s.PredecessorIDs = append(slices.Clip(ids), clusterID)
 	}
+	if s.FoundingPredecessorID == clusterID {
+		s.FoundingPredecessorID = 0
+	}
 	if s.ConflictingClusterID == clusterID {
 		s.ConflictingClusterID = 0
 	}

@@ -21,6 +21,8 @@ type State struct {
 	SourceClusterID uint64 `json:"sourceClusterID,omitempty"`
 	// PredecessorIDs is empty unless --replaces-cluster-id was used. Read it with GetPredecessorIDs.
 	PredecessorIDs []uint64 `json:"predecessorIDs,omitempty"`
+	// FoundingPredecessorID is the predecessor that the restore has named, until a ChangeReplace names it again. It is zero for a restore before Format5.
+	FoundingPredecessorID uint64 `json:"foundingPredecessorID,omitempty"`
 	// IsRestoreComplete is true once the operator has stated that every former cluster is deleted or is a predecessor.
 	IsRestoreComplete bool `json:"isRestoreComplete,omitempty"`
 	// ConflictingClusterID suspends every member. It is non-zero from a ChangeSuspend until a ChangeReplace names it.

@@ -13,6 +13,9 @@ import (
 
 // Encoder serializes messages without copying entry payloads. The zero value is ready to use.
 type Encoder struct {
+	// MaxPacketBytes is the largest packet that this member may send, or zero. A health probe is at least that large.
+	MaxPacketBytes int
+
 	buffer []byte
 	// pieceStart is the offset in buffer of the bytes that are not in pieces yet.
 	pieceStart int
@@ -50,7 +53,7 @@ func (e *Encoder) Encode(message Message) []Piece {
 		e.appendPayload(message.Batch)
 	case healthProbe:
 		e.appendUint64s(uint64(message.SentAt))
-		e.buffer = append(e.buffer, make([]byte, leadership.ProbeSizeBytes)...)
+		e.buffer = append(e.buffer, make([]byte, max(leadership.ProbeSizeBytes, e.MaxPacketBytes))...)
 	case readRequest:
 		e.appendUint64s(message.ID)
 	case readResponse:

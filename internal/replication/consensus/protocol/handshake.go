@@ -37,14 +37,27 @@ type History struct {
 	Voters     []VoterSummary `json:",omitempty"`
 	// PredecessorIDs are the clusters that this one replaces.
 	PredecessorIDs []uint64 `json:",omitempty"`
+	// FoundingPredecessorID is identity.Caller.FoundingPredecessorID.
+	FoundingPredecessorID uint64 `json:",omitempty"`
 	// CanVote is true for a Verified voter that is not suspended.
 	CanVote bool `json:",omitempty"`
 }
 
 // VoterSummary identifies a voter to the members of another cluster.
 type VoterSummary struct {
-	ID                             NodeID
-	NameAndPeerURLsHash, TokenHash uint64
+	ID                  NodeID
+	NameAndPeerURLsHash uint64
+	// TokenHash is zero if it equals History.TokenHash. That keeps 64 voters within the 8 KiB that releases before 0.5.0 accept.
+	TokenHash uint64 `json:",omitempty"`
+}
+
+// NewVoterSummary returns the summary of voter for a History whose TokenHash is clusterTokenHash.
+func NewVoterSummary(voter membership.Member, clusterTokenHash uint64) VoterSummary {
+	summary := VoterSummary{ID: voter.ID, NameAndPeerURLsHash: voter.HashNameAndPeerURLs()}
+	if voter.TokenHash != clusterTokenHash {
+		summary.TokenHash = voter.TokenHash
+	}
+	return summary
 }
 
 // HasVoter reports whether Voters lists id.
@@ -79,13 +92,14 @@ func (c *Core) GetCredentials() Credentials {
 	own := newCredentials(c.id, c.known)
 	own.History = History{OriginID: c.known.BootstrapID, Applied: c.getHistoryEnd(), Configuration: c.getCommittedEntry()}
 	own.History.TokenHash, own.History.BranchTime, own.History.PredecessorIDs = c.known.TokenHash, c.known.BranchTime, c.suspension.arbiter.ListPredecessorIDs(c.known)
+	own.History.FoundingPredecessorID = c.suspension.arbiter.GetFoundingPredecessorID(c.known)
 	if c.suspension.reason == "" {
 		own.HasLeader, own.History.CanVote = c.leader != 0, c.recovery.isVerified && c.known.IsVoter(c.id)
 	}
 	for _, member := range c.known.Members {
 		own.History.MemberIDs = append(own.History.MemberIDs, member.ID)
 		if member.IsVoter() {
-			own.History.Voters = append(own.History.Voters, VoterSummary{ID: member.ID, NameAndPeerURLsHash: member.HashNameAndPeerURLs(), TokenHash: member.TokenHash})
+			own.History.Voters = append(own.History.Voters, NewVoterSummary(member, c.known.TokenHash))
 		}
 	}
 	return own

@@ -57,7 +57,7 @@ func newCaller(peer Credentials, dialsVoter bool) identity.Caller {
 	return identity.Caller{
 		NodeID: peer.NodeID, ClusterID: peer.ClusterID, HasLeader: peer.HasLeader, CanVote: peer.History.CanVote,
 		VoterCount: len(peer.History.Voters), DialsVoter: dialsVoter, CanBeSuspended: peer.MaxFormat >= version.MinPeerFormat,
-		PredecessorIDs: peer.History.PredecessorIDs,
+		PredecessorIDs: peer.History.PredecessorIDs, FoundingPredecessorID: peer.History.FoundingPredecessorID,
 	}
 }
 
