@@ -19,6 +19,13 @@ With two voters, or with one of three down, a full voter therefore still waits f
 
 The floor is written before the rename that drops the data, so a crash leaves either the old state or the new one.
 
+## When a full voter must wait
+
+Let `a` lead, `b` be full, and `c` be down or not exist. `b` has writes that `a` and `b` alone have acknowledged, or whose copy on `c` may be gone: a stopped voter looks the same with an intact, old or empty disk.
+After a discard, `a` would have the only copy until its snapshot is installed, and the loss of that one disk would lose acknowledged writes. So any rule that discards here risks durability in a run that it cannot recognize.
+With two voters a discard would also free no keys, because every committed deletion is already on `b`. Without a discard, `b` can store no entry, so no deletion commits.
+`/readyz` names both remedies. `TestDataReplacement` requires the wait.
+
 ## What went wrong on the way
 
 - After all keys were deleted and compacted, the snapshot still had 38 MiB of garbage. The leader now defragments once for each compaction while that keeps a member out.

@@ -62,6 +62,20 @@ Comparing the restore's age with the time since the caller last reached its vote
 Ignoring a caller with another token and no shared ancestry was rejected too. A restore of one cluster's backup onto the machines of another has exactly that handshake, and both would serve the same clients.
 `TestUnrelatedClusterThatDialsAReusedAddressSuspendsNoRestore` is expected to fail.
 
+## Two suspensions that no rule can avoid
+
+In each row, the two histories leave every running member with the same disk, flags and messages. Only wall clocks differ.
+
+| History in which the suspension is needless | History in which it is needed |
+|---|---|
+| X has lost a voter. A backup of S is restored at that address, with another token. X dials it | The operator restores the backup of S there in order to replace X, and X returns. Both would serve the same clients |
+| F stops. Its backup is restored on one machine as R, and written to. That machine is reinstalled, and F resumes without the flag and is written to. The machine returns to an image of R | The same two episodes in the other order: F is written to and stops, and then its older backup is restored as R. R reboots, and F's majority returns. F would serve without R's writes |
+
+Trusting a restore's `--replaces-cluster-id` to be complete would settle the first row only for restores with that flag, and a mistyped ID would then let both clusters serve.
+Comparing the clocks of the last writes would settle the second row, and serve old data after one wrong clock. Both were rejected by reasoning.
+The operator supplies the missing input with `--complete-restore`, and with `--replaces-cluster-id` when abandoning a restore.
+`TestImageOfTheOnlyVoterOfAnAbandonedRestoreSuspendsNoMajority` is expected to fail too.
+
 ## What no restored member can prevent
 
 Each procedure ran ten times against etcd 3.7.4 and Levee. Three members are backed up and killed, and one member is restored at the first one's peer URL. A cluster serves if `etcdctl put` succeeds.

@@ -7,6 +7,7 @@ A fault is excluded only if the running members have the same flags, disks and m
 | `b` and `c` acknowledge a write without `a`. Both reboot with copies from before it. | They reboot before that write. |
 | `b` and `c` move to copies, which are admitted and run on without `a`. The originals reboot, and reach `a`. | The originals themselves rebooted, asked for those barriers and lost power before they stored them. |
 | `a` and `b` acknowledge a write. `b` returns to a memory snapshot from before it, and reaches only `c`. | `b` was paused, and `a` was cut off before that write. |
+| `c` is replaced under release 0.2.0, and acknowledges a write with `a`. After a direct upgrade, the original `c` starts and reaches only `b`, which has seen neither event. | All three stop before the replacement, and `b` and `c` start with the new release. No disk of 0.2.0 records an admission. |
 | The founder's machine is reinstalled, and starts while its peers are down. | A new machine starts its first cluster. |
 | The founder's whole machine goes back to before the cluster grew. | A sole voter reboots at that time. |
 | A second cluster has grown, or has other founding flags than the first. Only a minority of the first calls it. | The first cluster was abandoned, and one forgotten member starts. |

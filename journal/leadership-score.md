@@ -60,6 +60,6 @@ Five members on one machine, 200 Puts/s through a follower, and the leader stopp
 ## Cost and limits
 
 - While members measure, each sends 46 kB/s to every other voter, and syncs an idle log up to ten times a second.
-- A cluster with a member of 0.3.0 cannot probe, so a leader of 0.4.0 never leaves by itself until the upgrade is complete. Keeping the old rules for that time would have kept all of their code.
-- The probe does not find a path that loses only packets above 9 KiB.
+- A cluster with a member of 0.3.0 cannot probe, so a leader [leaves only for its disk](bugs/hung-leader-beside-an-earlier-release.md) until the upgrade is complete. Keeping the old rules for that time would have kept all of their code.
+- The probe [grows with the MTU](bugs/probe-below-the-mtu.md) above 9 KiB.
 - A nearly full leader leaves after 1 s. It used to leave after 0.1 s.

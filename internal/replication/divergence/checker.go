@@ -44,6 +44,7 @@ var (
 type Node interface {
 	GetHeader() (clusterID uint64, id consensus.NodeID, term uint64)
 	GetMembers() []consensus.Member
+	GetStatus() consensus.Status
 	HandleLeaderCalls(handler consensus.LeaderCallHandler)
 	CallLeader(ctx context.Context, request []byte) ([]byte, error)
 }
@@ -57,10 +58,12 @@ type Checker struct {
 	// isSuspended changes only under mutex.
 	isSuspended atomic.Bool
 	suspensions wait.Signal
-	// The next three fields belong to CompareHashes.
+	// The next four fields belong to CompareHashes.
 	content            contentChecker
 	isMarkedDisputed   bool
 	lastConfirmedIndex uint64
+	// isReplaying is true while this member is suspended, and the disputed entry may be an unapplied one of an earlier term.
+	isReplaying bool
 
 	// mutex protects the fields below.
 	mutex   sync.Mutex
@@ -128,6 +131,7 @@ func (c *Checker) CompareHashes(ctx context.Context, node Node) error {
 	for delay := firstReportDelay; divergence == nil && wait.SleepFor(ctx, delay) == nil; delay = reportInterval {
 		// The call fails without a leader. The next interval repeats it.
 		if received, err := c.sendReport(ctx, node); err == nil {
+			c.isReplaying = c.isSuspended.Load() && !node.GetStatus().HasAppliedTerm
 			divergence = cmp.Or(c.handleResponse(received), c.content.handleResponse(ctx, received.Content))
 			if err := errors.Join(c.storeState(), c.content.storeResult()); err != nil {
 				warnings.Do(func() { c.logger.Warn("cannot store the result of the comparison of state hashes", "error", err) })
@@ -168,7 +172,7 @@ func (c *Checker) handleResponse(received response) error {
 	if received.IsDisputed {
 		c.suspendLocked(received.RequestedIndex)
 	}
-	if c.isSuspended.Load() && c.disputedIndex == 0 {
+	if c.isSuspended.Load() && c.disputedIndex == 0 && !c.isReplaying {
 		// The index of an earlier process's dispute is not stored, and this leader's last agreement may precede it.
 		c.disputedIndex = max(received.RequestedIndex, c.history.lastIndex)
 	}
@@ -181,7 +185,7 @@ func (c *Checker) handleResponse(received response) error {
 		case sample{}:
 		case agreed:
 			c.confirmedIndex.Set(float64(agreed.Index))
-			if c.lastConfirmedIndex = agreed.Index; !received.IsDisputed && agreed.Index >= c.disputedIndex {
+			if c.lastConfirmedIndex = agreed.Index; !received.IsDisputed && !c.isReplaying && agreed.Index >= c.disputedIndex {
 				c.isSuspended.Store(false)
 			}
 		default:

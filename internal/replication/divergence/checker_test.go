@@ -6,10 +6,12 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/base/version"
@@ -69,6 +71,7 @@ type fakeCluster struct {
 	members       []consensus.Member
 	mutex         sync.Mutex
 	leaderHandler consensus.LeaderCallHandler
+	isReplaying   atomic.Bool
 }
 
 type fakeNode struct {
@@ -78,6 +81,10 @@ type fakeNode struct {
 
 func (n fakeNode) GetHeader() (uint64, consensus.NodeID, uint64) { return 1, n.id, 1 }
 func (n fakeNode) GetMembers() []consensus.Member                { return n.members }
+
+func (n fakeNode) GetStatus() consensus.Status {
+	return consensus.Status{HasAppliedTerm: !n.isReplaying.Load()}
+}
 
 func (n fakeNode) HandleLeaderCalls(handler consensus.LeaderCallHandler) {
 	n.mutex.Lock()
@@ -167,4 +174,20 @@ func TestOldAgreementDoesNotEndTheSuspensionOfAnEarlierProcess(t *testing.T) {
 	checker.RecordHash(3, 300)
 	require.NoError(t, checker.handleResponse(response{RequestedIndex: 3, Agreed: sample{Index: 2, Hash: 200}}))
 	require.NoError(t, checker.CheckServable())
+}
+
+func TestAgreementDuringAReplayDoesNotEndTheSuspensionOfAnEarlierProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, checker := &fakeCluster{members: []consensus.Member{{ID: 1}}}, NewChecker(slog.New(slog.DiscardHandler), nil)
+		require.NoError(t, checker.LoadState(&fakeStorage{isDisputed: true}))
+		cluster.isReplaying.Store(true)
+		checker.RecordHash(1, 100)
+		go func() { assert.NoError(t, checker.CompareHashes(t.Context(), fakeNode{cluster, 1})) }()
+		time.Sleep(roundTimeout)
+		require.ErrorIs(t, checker.CheckServable(), ErrSuspended)
+		checker.RecordHash(2, 200)
+		cluster.isReplaying.Store(false)
+		time.Sleep(roundTimeout)
+		require.NoError(t, checker.CheckServable())
+	})
 }

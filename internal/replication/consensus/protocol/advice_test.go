@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/replication/consensus/membership"
 )
 
 func TestSurvivorsAdviseForcingTheNewestLog(t *testing.T) {
@@ -28,5 +30,24 @@ func TestOldFounderDoesNotAdviseForcingItself(t *testing.T) {
 		m[0].start()
 		m[0].process.config.RecordedEntry = recorded
 		s.requireReason(m[0], "Start the other members")
+	}}.simulate(1, ruleNone))
+}
+
+func TestSoleVoterWhoseLogLacksTheLastRemovalNamesTheRemedy(t *testing.T) {
+	require.NoError(t, scenario{founderCount: 2, run: func(s *simulation, m []*machine) {
+		s.runFor(electionTime)
+		image := m[0].copyDirectory()
+		m[0].requireChangeResult(membership.ChangeRemove, m[1], nil)
+		s.runFor(electionTime)
+		// Only the end of the log is lost.
+		image.identity, image.log.state.Token, image.syncedLog.state.Token = m[0].identity, m[0].GetState().Token, m[0].GetState().Token
+		m[0].replaceDirectory(image)
+		m[0].cutPower()
+		m[0].start()
+		s.requireReason(m[0], "--force-new-cluster")
+		m[0].kill()
+		// The new cluster has other entries at the same indexes.
+		m[0].forcesNewCluster, s.history = true, s.history[:m[0].GetLastIndex()]
+		m[0].start()
 	}}.simulate(1, ruleNone))
 }

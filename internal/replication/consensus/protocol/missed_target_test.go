@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A seed gives the same schedule in every run, but any change of the protocol alters it. A pass therefore shows no fix.
+// A seed gives the same schedule in every run, but any change of the protocol alters it. These seeds have once failed.
 
 func TestStalledDiskOfALeaderKeepsItsQueueBounded(t *testing.T) {
 	t.Parallel()

@@ -16,6 +16,8 @@ type Status struct {
 	// IsVerified is false while the member recovers from a possibly old or empty disk.
 	IsVerified bool
 	IsServing  bool
+	// HasAppliedTerm is true if the member has applied an entry of Term, and so all that earlier leaders have committed.
+	HasAppliedTerm bool
 	// IsDamaged is true while the member is known to have lost data.
 	IsDamaged bool
 	// WaitingReason is empty if the member serves and has a leader. Otherwise it
@@ -50,7 +52,7 @@ func (c *Core) GetStatus() Status {
 	return Status{
 		ID: c.id, Leader: c.leader, ClusterID: c.known.ClusterID, Term: c.term,
 		CommitIndex: c.commit, AppliedIndex: c.applied.Index, LastIndex: c.lastEntry.Index,
-		IsLeader: c.leading != nil, IsLearner: self.IsLearner,
+		IsLeader: c.leading != nil, IsLearner: self.IsLearner, HasAppliedTerm: c.applied.Term == c.term,
 		IsVerified: c.recovery.isVerified, IsServing: c.IsServing(), IsDamaged: c.isDamaged(), WaitingReason: c.getWaitingReason(),
 		PendingProposalCount: c.proposals.pendingCount, Lags: c.retention.lags,
 	}
@@ -84,6 +86,9 @@ func (c *Core) findWaitingReason() string {
 		return fmt.Sprintf("the data directory is empty or old; waiting for a leader among the voters %s. "+
 			"If most of them lost their data, restart the one with the newest log with --force-new-cluster, or restore a backup",
 			c.describeMembers(c.known.GetVoterIDs()))
+	case c.isSoleVoter() && isOlder(c.lastEntry, c.getCommittedEntry()):
+		return "the data directory is old, because the log of the only voter lacks a committed membership change. " +
+			"Restart the member with the newest log, which may be a learner, with --force-new-cluster, or restore a backup"
 	default:
 		return "waiting for a leader among the voters " + c.describeMembers(c.known.GetVoterIDs())
 	}
