@@ -31,6 +31,8 @@ type Report struct {
 	Score       Score `json:",omitzero"`
 	// SilentTerm is the sender's term if it finds the leader silent, and otherwise zero.
 	SilentTerm uint64 `json:",omitempty"`
+	// ResignedTerm is the term in which the sender has just stopped leading without a successor, and otherwise zero.
+	ResignedTerm uint64 `json:",omitempty"`
 	// BackoffLevel is positive if the sender has just started a transfer.
 	BackoffLevel int `json:",omitempty"`
 }

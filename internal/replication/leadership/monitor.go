@@ -188,6 +188,9 @@ func (m *Monitor) HandleReport(from NodeID, report Report) {
 	if report.RequestsMeasurement {
 		m.measuringUntil = max(m.measuringUntil, m.now+m.electionTicks)
 	}
+	if report.ResignedTerm != 0 {
+		m.handleResignation(from, report.ResignedTerm)
+	}
 	if report.BackoffLevel > 0 {
 		m.backoff = backoff{level: min(report.BackoffLevel, maxBackoffLevel), lastTransferAt: m.now}
 	}

@@ -17,6 +17,8 @@ type silence struct {
 	// ticks counts the ticks that this process has run since the last message, which arrived at the tick startedAt.
 	ticks, startedAt int64
 	lateness         expiringMaximum
+	// hasLeaderResigned is true if the leader has announced that it sends no further message.
+	hasLeaderResigned bool
 }
 
 // Verdict says whether a follower must replace its leader before the election timeout.
@@ -33,12 +35,37 @@ const (
 
 // ObserveLeaderMessage reports a Raft message of the member that was already known as the leader.
 func (m *Monitor) ObserveLeaderMessage() {
+	if m.silence.hasLeaderResigned {
+		// The resignation has overtaken this message.
+		return
+	}
 	m.recordLateness(m.silence.ticks - m.config.HeartbeatTicks)
 	m.ResetSilence()
 }
 
 // ResetSilence reports that the leader has changed, or that its messages could not be received.
-func (m *Monitor) ResetSilence() { m.silence.ticks, m.silence.startedAt = 0, m.now }
+func (m *Monitor) ResetSilence() {
+	m.silence.ticks, m.silence.startedAt, m.silence.hasLeaderResigned = 0, m.now, false
+}
+
+// AnnounceResignation tells the other voters that this member has stopped leading in its current term.
+func (m *Monitor) AnnounceResignation() {
+	if state := m.host.GetMemberState(); len(state.VoterIDs) > 0 {
+		report := m.newReport(state)
+		report.ResignedTerm = state.Term
+		m.broadcastReport(state, report)
+	}
+}
+
+// handleResignation makes the leader count as silent at once, however late its earlier messages were.
+func (m *Monitor) handleResignation(from NodeID, term uint64) {
+	if state := m.host.GetMemberState(); len(state.VoterIDs) > 0 && from == state.LeaderID && term == state.Term {
+		// The reports of this tick count, even if the leader's last message has arrived in it too.
+		m.silence.hasLeaderResigned, m.silence.startedAt = true, min(m.silence.startedAt, m.now-1)
+		m.requestMeasurement()
+		m.broadcastReport(state, m.newReport(state))
+	}
+}
 
 // recordLateness ignores one tick, which is the resolution. It also ignores an election timeout or more, which is a fault and not load.
 func (m *Monitor) recordLateness(ticks int64) {
@@ -51,8 +78,10 @@ func (m *Monitor) getSilenceTimeoutTicks() int64 {
 	return m.config.MinSilenceTicks + latenessFactor*m.silence.lateness.getTicks(m.now)
 }
 
-// IsLeaderSilent reports whether the leader's next message is later than the recent load explains.
-func (m *Monitor) IsLeaderSilent() bool { return m.silence.ticks >= m.getSilenceTimeoutTicks() }
+// IsLeaderSilent reports whether the leader's next message is later than the recent load explains, or will not come.
+func (m *Monitor) IsLeaderSilent() bool {
+	return m.silence.hasLeaderResigned || m.silence.ticks >= m.getSilenceTimeoutTicks()
+}
 
 // TickSilence follows each Tick of a member that does not lead.
 func (m *Monitor) TickSilence() {

@@ -176,6 +176,9 @@ func (c *Core) tickRaft() {
 	c.raft.Tick()
 	c.drainReady()
 	leading.isTicking = false
+	if c.leading == nil {
+		c.health.monitor.AnnounceResignation()
+	}
 }
 
 func (c *Core) advanceLeader() {

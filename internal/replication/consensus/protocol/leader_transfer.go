@@ -101,5 +101,6 @@ func (c *Core) tickSelector() {
 	case leadership.ActionStepDown:
 		c.Logger.Warn("stepping down, because commits are stalled and the transfer has failed", "successor", transfer.Successor)
 		c.election.noCampaignUntil = c.now + stepDownElectionTimeouts*c.ElectionTicks
+		c.health.monitor.AnnounceResignation()
 	}
 }

@@ -27,3 +27,19 @@ func simulateOverlappingFaults(seed uint64, founderCount int) error {
 	})
 	return err
 }
+
+// The late heartbeats of a throttled leader have raised its followers' tolerance of silence.
+func TestWritesResumeInTimeAfterAThrottledLeaderStepsDown(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{22369, 24805} {
+		require.NoError(t, simulateOverlappingFaults(seed, 3))
+	}
+}
+
+func TestFollowersDoNotWaitForTheSilenceOfALeaderThatHasSteppedDown(t *testing.T) {
+	runWithDefaultTimeouts(t, 3, keepConfiguration, func(s *simulation, m []*machine) {
+		s.routeIf(routeDrop, func(_, to *machine, _ Message) bool { return to == m[0] })
+		s.waitUntil("the leader has stepped down", func() bool { return !m[0].isLeader() })
+		s.check(s.runUntil(minSilenceTicks*tickTime/2, func() bool { return m[1].isLeader() || m[2].isLeader() }), "no other voter leads")
+	})
+}
