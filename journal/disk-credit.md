@@ -18,7 +18,7 @@ So [the earlier claim](bugs/deletion-space-not-allocated.md) that no fix exists 
 The three reserves became one. The log's share is its last 32 MiB. The probe for user quotas is gone too: after `EDQUOT` the member counts only what it has allocated, and tries to allocate more.
 
 **Cost.** `df` stays at 100% after another program has filled the disk. Writes that bypass the member's file system wrapper, such as a log file on that volume, get nothing from the reserve.
-A file system that reports `ENOSPC` only at `fsync` gets nothing either, and the member then restarts until there is space.
+A file system that reports `ENOSPC` only at `fsync` gets nothing either, and the member then waits until there is space.
 
 ## Three estimates became one credit
 

@@ -16,6 +16,10 @@ func IsDiskFull(err error) bool {
 // WriteCategoryOptional marks a file whose writer handles ENOSPC: it deletes the file, and tries again later.
 const WriteCategoryOptional vfs.DiskWriteCategory = "optional"
 
+func isOptionalCategory(category vfs.DiskWriteCategory) bool {
+	return category == WriteCategoryOptional || category == "pebble-compaction" || category == "pebble-memtable-flush"
+}
+
 // SpaceWaiter is called after an operation has failed on a full disk. It may block, and reports whether to repeat
 // the operation. isOptional is true for WriteCategoryOptional, Pebble's tables, directories and hard links.
 type SpaceWaiter func(cause error, isOptional bool) (shouldRetry bool)
@@ -38,7 +42,7 @@ type waitingFS struct {
 }
 
 func (f waitingFS) openFile(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
-	file := waitingFile{waiter: f.waiter, isOptional: category == WriteCategoryOptional || category == "pebble-compaction" || category == "pebble-memtable-flush"}
+	file := waitingFile{waiter: f.waiter, isOptional: isOptionalCategory(category)}
 	err := f.waiter.retryOperation(file.isOptional, func() (err error) {
 		file.File, err = open()
 		return err

@@ -38,10 +38,15 @@ type Disk struct {
 	// hasStarted is true from NewMonitor, which follows the opening of the log, the store and the identity.
 	hasStarted, isStopping atomic.Bool
 	failedWriteCount       atomic.Uint64
-	abortBackups           atomic.Pointer[func() bool]
+	// startLogReleaseCount counts the failed writes of the log after hasStarted.
+	startLogReleaseCount atomic.Int64
+	abortBackups         atomic.Pointer[func() bool]
 	// unmeasuredBytes are the tombstones of the leased keys that sizes may lack.
 	unmeasuredBytes atomic.Int64
 	availableBytes  atomic.Int64
+
+	// probeMutex is held during probeSync.
+	probeMutex sync.Mutex
 
 	// mutex serializes measurements and protects the fields below.
 	mutex sync.Mutex
@@ -69,15 +74,16 @@ func OpenDisk(fs vfs.FS, directory string, logger *slog.Logger) (*Disk, error) {
 		return nil, err
 	}
 	d := &Disk{directory: directory, limits: deriveDiskLimits(fileSystem.TotalBytes), logger: logger, warning: rate.Sometimes{Interval: warningInterval}}
-	d.reserve, err = reserve.Open(reserve.Options{FS: fs, DataDirectory: directory, FileBytes: d.limits.reserveFileBytes, MinUnallocatedBytes: d.limits.stepBytes})
+	d.reserve, err = reserve.Open(reserve.Options{
+		FS: fs, DataDirectory: directory, FileBytes: d.limits.reserveFileBytes, StartBytes: d.limits.startBytes, MinUnallocatedBytes: d.limits.stepBytes,
+	})
 	if err != nil {
 		return nil, err
 	}
 	// The reserve keeps the previous process's size until measureDeletionSizes replaces this value.
 	d.unmeasuredBytes.Store(max(d.reserve.GetSizeBytes()-d.limits.baseReserveBytes, 0))
-	usage := d.measureUsage()
-	if usage.usableBytes < minStartBytes {
-		return nil, fmt.Errorf("a start needs %d free bytes in %s, and %d are free: %w", minStartBytes, directory, usage.usableBytes, syscall.ENOSPC)
+	if usableBytes := d.measureUsage().usableBytes + d.reserve.GetStartBytes(); usableBytes < minStartBytes {
+		return nil, fmt.Errorf("a start needs %d free bytes in %s, and %d are free: %w", minStartBytes, directory, usableBytes, syscall.ENOSPC)
 	}
 	return d, nil
 }

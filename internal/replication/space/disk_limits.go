@@ -12,6 +12,8 @@ const fullScaleBytes = 4 << 30
 type diskLimits struct {
 	// baseReserveBytes is the reserve of a member without keys.
 	baseReserveBytes, reserveFileBytes int64
+	// startBytes are allocated beside the reserve, so that a member which has used that up still starts.
+	startBytes int64
 	// stepBytes limits a log segment, a memtable and a merge. marginBytes is the working space of four concurrent steps.
 	stepBytes, marginBytes int64
 	// Only the log may take the last logBytes of the reserve, because votes wait behind the entries that it has accepted.
@@ -29,7 +31,7 @@ func deriveDiskLimits(fileSystemBytes uint64) diskLimits {
 	scaleSize := func(mebibyteCount int64) int64 { return diskio.AlignUp(max(mebibyteCount*scaledMebibyte, 1)) }
 	return diskLimits{
 		baseReserveBytes: int64(min(fileSystemBytes/3, 256<<20)), backupBytes: int64(min(fileSystemBytes/4, 192<<20)), reserveFileBytes: scaleSize(4),
-		stepBytes: scaleSize(64), marginBytes: scaleSize(256),
+		startBytes: max(scaleSize(4), 2*minStartBytes), stepBytes: scaleSize(64), marginBytes: scaleSize(256),
 		logBytes: scaleSize(32), exhaustedBytes: scaleSize(96), resumeBytes: scaleSize(128), allowanceBytes: scaleSize(4),
 	}
 }

@@ -8,13 +8,17 @@ import (
 	"levee.example/levee/internal/base/diskio"
 )
 
-// writeRetryInterval separates the attempts of a write for which the reserve has no space either.
-const writeRetryInterval = 50 * time.Millisecond
+const (
+	// writeRetryInterval separates the attempts of a write for which the reserve has no space either.
+	writeRetryInterval = 50 * time.Millisecond
+	// The first maxStartLogReleaseCount releases for the log after a start count as part of it, because they store its first vote and entry.
+	maxStartLogReleaseCount = 4
+)
 
 // WrapFS returns fs with writes that take space from the reserve and then wait, instead of failing with ENOSPC.
 // Neither the log nor Pebble survives that error.
 func (d *Disk) WrapFS(fs vfs.FS) vfs.FS {
-	return diskio.WithSpaceWaiter(fs, func(cause error, isOptional bool) bool {
+	return diskio.WithSpaceWaiter(d.delaySyncErrors(fs), func(cause error, isOptional bool) bool {
 		// The hard links of a backup keep the inputs of each compaction, so even Pebble's own could use up the reserve.
 		if d.measureUsage().usableBytes < d.limits.backupBytes && d.AbortBackups() {
 			time.Sleep(writeRetryInterval)
@@ -28,9 +32,16 @@ func (d *Disk) WrapFS(fs vfs.FS) vfs.FS {
 
 // WrapLogFS is WrapFS for the Raft log, whose required writes can take all of the reserve.
 func (d *Disk) WrapLogFS(fs vfs.FS) vfs.FS {
-	return diskio.WithSpaceWaiter(fs, func(cause error, isOptional bool) bool {
-		return !isOptional && d.reserve.ReleaseForWrite(cause, 0) || d.waitForSpace(isOptional)
+	return diskio.WithSpaceWaiter(d.delaySyncErrors(fs), func(cause error, isOptional bool) bool {
+		return !isOptional && d.releaseForLog(cause) || d.waitForSpace(isOptional)
 	})
+}
+
+func (d *Disk) releaseForLog(cause error) (isReleased bool) {
+	if !d.hasStarted.Load() {
+		return d.reserve.ReleaseForStart(cause, 0)
+	}
+	return d.startLogReleaseCount.Add(1) <= maxStartLogReleaseCount && d.reserve.ReleaseForStart(cause, minStartBytes) || d.reserve.ReleaseForWrite(cause, 0)
 }
 
 // WrapDirectoryFS is WrapFS for the identity and for snapshots, whose writes fail instead of waiting.
@@ -40,8 +51,10 @@ func (d *Disk) WrapDirectoryFS(fs vfs.FS) vfs.FS {
 
 // releaseForStore leaves the log's part of the reserve while the member runs. Without it, a full member could not start to vote, close its store or discard its data.
 func (d *Disk) releaseForStore(cause error, isOptional bool) (isReleased bool) {
-	if (!d.hasStarted.Load() || d.IsStopping()) && !isOptional {
-		return d.reserve.ReleaseForWrite(cause, 0)
+	if !d.hasStarted.Load() && !isOptional {
+		return d.reserve.ReleaseForStart(cause, 0)
+	} else if d.IsStopping() && !isOptional {
+		return d.reserve.ReleaseForStart(cause, minStartBytes)
 	}
 	return d.reserve.ReleaseForWrite(cause, d.limits.logBytes)
 }

@@ -8,7 +8,6 @@ import (
 
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 const failedStartMessage = "the start finds no space"
@@ -22,27 +21,23 @@ func fillDiskAndRestart(t *testing.T, fs *allocatingFS) {
 
 func TestMemberStartsRepeatedlyWhileAnotherProgramFillsTheDisk(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, failedStartMessage, func(t *testing.T) {
-		runForEachLimit(t, mvcc.DeletionSizes{}, func(t *testing.T, disk *Disk, fs *allocatingFS) {
-			flushUntilFull(t, disk, fs)
-			for range 20 {
-				fillDiskAndRestart(t, fs)
-			}
-		})
+	runForEachLimit(t, mvcc.DeletionSizes{}, func(t *testing.T, disk *Disk, fs *allocatingFS) {
+		flushUntilFull(t, disk, fs)
+		for range 20 {
+			fillDiskAndRestart(t, fs)
+		}
 	})
 }
 
 func TestLogLeavesPartOfTheReserveForAStart(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, failedStartMessage, func(t *testing.T) {
-		runForEachLimit(t, mvcc.DeletionSizes{}, func(t *testing.T, disk *Disk, fs *allocatingFS) {
-			flushUntilFull(t, disk, fs)
-			segment, err := disk.WrapLogFS(fs).Create("/segment", "")
-			for block := make([]byte, 64<<10); err == nil; {
-				_, err = segment.WriteAt(block, 0)
-			}
-			require.ErrorIs(t, err, fs.limitError)
-			fillDiskAndRestart(t, fs)
-		})
+	runForEachLimit(t, mvcc.DeletionSizes{}, func(t *testing.T, disk *Disk, fs *allocatingFS) {
+		flushUntilFull(t, disk, fs)
+		segment, err := disk.WrapLogFS(fs).Create("/segment", "")
+		for block := make([]byte, 64<<10); err == nil; {
+			_, err = segment.WriteAt(block, 0)
+		}
+		require.ErrorIs(t, err, fs.limitError)
+		fillDiskAndRestart(t, fs)
 	})
 }

@@ -72,11 +72,11 @@ func TestRestartKeepsTheReserve(t *testing.T) {
 	runForEachLimit(t, mvcc.DeletionSizes{LeasedBytes: 500 << 20}, func(t *testing.T, disk *Disk, fs *allocatingFS) {
 		restarted, err := OpenDisk(fs, "/", slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
-		require.Equal(t, disk.reserve.GetSizeBytes(), fs.getAllocatedBytes())
+		require.Equal(t, disk.reserve.GetSizeBytes()+disk.limits.startBytes, fs.getAllocatedBytes())
 
 		restarted.setDeletionSizes(mvcc.DeletionSizes{})
 		restarted.measureUsage()
-		require.Equal(t, disk.limits.baseReserveBytes+disk.limits.reserveFileBytes, fs.getAllocatedBytes())
+		require.Equal(t, disk.limits.baseReserveBytes+disk.limits.reserveFileBytes+disk.limits.startBytes, fs.getAllocatedBytes())
 	})
 }
 
@@ -85,7 +85,7 @@ func TestCopiedReserveIsAllocatedAgain(t *testing.T) {
 		clear(fs.sizes)
 		_, err := OpenDisk(fs, "/", slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
-		require.Equal(t, disk.limits.baseReserveBytes, fs.getAllocatedBytes())
+		require.Equal(t, disk.limits.baseReserveBytes+disk.limits.startBytes, fs.getAllocatedBytes())
 	})
 }
 

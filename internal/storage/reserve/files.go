@@ -49,7 +49,7 @@ func (f *allocatedFiles) loadFiles() error {
 		return nil
 	}
 	for _, name := range names {
-		if fileIndex, parseError := strconv.ParseInt(name, 10, 64); parseError != nil || fileIndex >= f.fileCount {
+		if fileIndex, parseError := strconv.ParseInt(name, 10, 64); parseError != nil && name != startDirectoryName || parseError == nil && fileIndex >= f.fileCount {
 			err = errors.Join(err, f.fs.RemoveAll(f.fs.PathJoin(f.directory, name)))
 		}
 	}

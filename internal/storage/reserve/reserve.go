@@ -24,18 +24,20 @@ type Options struct {
 	DataDirectory string
 	// FileBytes is the unit of allocation and release.
 	FileBytes int64
+	// StartBytes are held for ReleaseForStart, beside the size of the Reserve.
+	StartBytes int64
 	// MinUnallocatedBytes is the free space that an allocation leaves, so that most writes succeed at their first attempt.
 	MinUnallocatedBytes int64
 }
 
-// Reserve shrinks below its target only in ReleaseForWrite, so another program that fills the disk does not get its space.
+// Reserve shrinks below its target only in ReleaseForWrite and ReleaseForStart, so another program that fills the disk does not get its space.
 // It is safe for concurrent use.
 type Reserve struct {
 	options Options
 
 	// mutex protects the fields below.
-	mutex sync.Mutex
-	files allocatedFiles
+	mutex             sync.Mutex
+	files, startFiles allocatedFiles
 	// isQuotaExceeded means that a user or group quota limits the free space, which statfs does not report.
 	isQuotaExceeded bool
 }
@@ -44,7 +46,8 @@ type Reserve struct {
 func Open(options Options) (*Reserve, error) {
 	fs := options.FS
 	r := &Reserve{options: options, files: allocatedFiles{fs: fs, directory: fs.PathJoin(options.DataDirectory, DirectoryName), fileBytes: options.FileBytes}}
-	err := r.files.loadFiles()
+	r.startFiles = allocatedFiles{fs: fs, directory: fs.PathJoin(r.files.directory, startDirectoryName), fileBytes: startFileBytes}
+	err := errors.Join(r.files.loadFiles(), r.startFiles.loadFiles())
 	for _, name := range obsoleteNames {
 		err = errors.Join(err, fs.RemoveAll(fs.PathJoin(options.DataDirectory, name)))
 	}
@@ -58,7 +61,7 @@ func (r *Reserve) Resize(targetBytes, ampleBytes int64) (usableBytes int64, err 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	files, roundingBytes := &r.files, r.options.FileBytes-1
-	err = files.reloadIfDeleted()
+	err = errors.Join(files.reloadIfDeleted(), r.startFiles.reloadIfDeleted(), r.refillStartFilesLocked())
 	if r.isQuotaExceeded && diskio.IsDiskFull(files.allocateFiles(ampleBytes+roundingBytes)) {
 		return files.getSizeBytes(), err
 	}
@@ -78,9 +81,13 @@ func (r *Reserve) Resize(targetBytes, ampleBytes int64) (usableBytes int64, err 
 func (r *Reserve) ReleaseForWrite(cause error, keptBytes int64) (isReleased bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	return r.releaseFileLocked(&r.files, cause, keptBytes)
+}
+
+func (r *Reserve) releaseFileLocked(files *allocatedFiles, cause error, keptBytes int64) (isReleased bool) {
 	r.isQuotaExceeded = r.isQuotaExceeded || errors.Is(cause, syscall.EDQUOT)
-	remainingBytes := r.files.getSizeBytes() - r.options.FileBytes
-	return remainingBytes >= keptBytes && r.files.releaseFiles(remainingBytes) == nil
+	remainingBytes := files.getSizeBytes() - files.fileBytes
+	return remainingBytes >= keptBytes && files.releaseFiles(remainingBytes) == nil
 }
 
 // GetSizeBytes returns the allocated space.
