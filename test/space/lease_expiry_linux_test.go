@@ -13,8 +13,7 @@ import (
 
 // startMemberWithRenewedLease returns a sole member whose keys all have one lease, and 6 MB of tombstones.
 func startMemberWithRenewedLease(t *testing.T) (_ *workload, _ *localcluster.Member, stopRenewals func()) {
-	// An early expiry fails the test, so ttlSeconds exceeds the pauses of a test process under the race detector.
-	const ttlSeconds, keyCount = 10, 512
+	const ttlSeconds, keyCount = 4, 512
 	w := startCluster(t, 1, 128<<20).startWorkload(workloadShape{keySizeBytes: 4000, leasedKeyInterval: 1}, rand.New(rand.NewPCG(1, 0)))
 	member := w.getLeader()
 	lease, err := w.writer.Grant(w.newContext(), ttlSeconds)
