@@ -126,6 +126,30 @@ func TestRolledBackMemberStartsAChain(t *testing.T) {
 	require.Equal(t, readKeys(t, f.client, 0), readFileKeys(t, path))
 }
 
+func TestSegmentWithoutAHistoryIDIsNotContinuedByALaterHistory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	rollBack := f.copyMember()
+	recordWithoutHistoryID := func() {
+		f.putKey("old", "")
+		f.startRecording()()
+		for _, name := range f.listObjects("changes") {
+			require.NoError(t, backup.RemoveHistoryID(filepath.Join(f.path, name)))
+		}
+	}
+	recordWithoutHistoryID()
+	recordWithoutHistoryID()
+	require.Zero(t, f.getMetric(gapMetricName))
+	rollBack()
+	for _, key := range []string{"new/1", "new/2", "new/3"} {
+		f.putKey(key, "")
+	}
+	f.startRecording()
+	path, _, err := extractPoint(t, f.options.Store, backup.Point{})
+	require.NoError(t, err)
+	require.Equal(t, readKeys(t, f.client, 0), readFileKeys(t, path))
+}
+
 func TestTimeSelectsOneOfTwoHistories(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -205,13 +205,27 @@ func (r *prefixRestorer) commitOperations(ctx context.Context) error {
 	if len(r.operations) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	r.hasWritten = true
-	if _, err := r.Client.Txn(ctx).Then(r.operations...).Commit(); err != nil {
-		return fmt.Errorf("write %d keys from %q on: %w", len(r.operations), r.operations[0].KeyBytes(), err)
+	if err := r.commitInParts(ctx, r.operations); err != nil {
+		return err
 	}
 	// A lease can expire before its next key.
 	r.operations, r.operationBytes, r.grantedIDs = nil, 0, map[mvcc.LeaseID]bool{mvcc.NoLease: true}
+	return nil
+}
+
+// commitInParts halves a transaction that exceeds the cluster's --max-txn-ops.
+func (r *prefixRestorer) commitInParts(ctx context.Context, operations []clientv3.Op) error {
+	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_, err := r.Client.Txn(requestContext).Then(operations...).Commit()
+	if middle := len(operations) / 2; errors.Is(err, rpctypes.ErrTooManyOps) && middle > 0 {
+		if err := r.commitInParts(ctx, operations[:middle]); err != nil {
+			return err
+		}
+		return r.commitInParts(ctx, operations[middle:])
+	} else if err != nil {
+		return fmt.Errorf("write %d keys from %q on: %w", len(operations), operations[0].KeyBytes(), err)
+	}
 	return nil
 }

@@ -64,7 +64,11 @@ type segmentRecord struct {
 
 // isRollbackOf reports whether the cluster of earlier may have started from an old disk before r.
 func (r segmentRecord) isRollbackOf(earlier segmentRecord) bool {
-	return r.ClusterID == earlier.ClusterID && earlier.HistoryID != 0 && r.HistoryID != earlier.HistoryID
+	if earlier.HistoryID == 0 {
+		// A history ID is the Unix time in microseconds at which that history began.
+		return r.ClusterID == earlier.ClusterID && time.UnixMicro(int64(r.HistoryID)).After(earlier.EndTime)
+	}
+	return r.ClusterID == earlier.ClusterID && r.HistoryID != earlier.HistoryID
 }
 
 // createUnlinkedFile returns a file in directory that disappears when it is closed, also by a kill.

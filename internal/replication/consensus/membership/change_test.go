@@ -78,7 +78,7 @@ func TestInitialStateIgnoresTheSpellingOfURLs(t *testing.T) {
 
 	_, err = NewInitialState(map[string][]string{"a": {"http://a.invalid:1"}, "b": {"http://a.invalid:1"}}, "")
 	require.ErrorIs(t, err, ErrPeerURLExists)
-	for _, url := range []string{"", "a.invalid:1", "http://a.invalid", "ftp://a.invalid:1", "http://a.invalid:1/path"} {
+	for _, url := range []string{"", "a.invalid:1", "http://a.invalid", "ftp://a.invalid:1", "http://a.invalid:1/path", "http://[::1%25lo]:1"} {
 		_, err := NormalizePeerURLs([]string{url})
 		require.ErrorIs(t, err, ErrInvalidPeerURL, url)
 	}

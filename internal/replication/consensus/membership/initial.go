@@ -30,6 +30,9 @@ func NormalizePeerURLs(peerURLs []string) ([]string, error) {
 		if (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Port() == "" || (parsed.Path != "" && parsed.Path != "/") {
 			return nil, fmt.Errorf("%w: %q, expected http://host:port, https://host:port, unix://path or unixs://path", ErrInvalidPeerURL, text)
 		}
+		if strings.Contains(parsed.Host, "%") {
+			return nil, fmt.Errorf("%w: %q has an IPv6 zone, which has no meaning on another machine", ErrInvalidPeerURL, text)
+		}
 		normalized = append(normalized, parsed.Scheme+"://"+parsed.Host)
 	}
 	slices.Sort(normalized)

@@ -1,0 +1,29 @@
+package backup_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/transfer/backup"
+)
+
+func TestPrefixIsRestoredWithinALowLimitOfOperations(t *testing.T) {
+	t.Parallel()
+	const keyCount = 11
+	member := membertest.StartCluster(t, 1, "--max-txn-ops=2")[0]
+	client := member.NewClient()
+	for index := range keyCount {
+		_, err := client.Put(t.Context(), fmt.Sprint("/a/", index), "value")
+		require.NoError(t, err)
+	}
+	options := backup.PrefixOptions{Client: client, BackupPath: member.SaveBackup(), Prefix: "/a/"}
+	_, err := client.Delete(t.Context(), "/a/", clientv3.WithPrefix())
+	require.NoError(t, err)
+	_, err = backup.RestorePrefix(t.Context(), options)
+	require.NoError(t, err)
+	require.Len(t, readKeys(t, client, 0), keyCount)
+}
