@@ -83,11 +83,7 @@ func (r *route) reserveCall(ctx context.Context, call *rpc.HTTPCall, request *ht
 			sizeBytes += int64(len(name) + len(value) + headerValueBytes)
 		}
 	}
-	if request.ProtoMajor == 2 && request.ContentLength < 0 {
-		sizeBytes += rpc.HTTP2BodyBufferBytes
-	} else if request.ProtoMajor == 2 {
-		sizeBytes += min(request.ContentLength, rpc.HTTP2BodyBufferBytes)
-	}
+	sizeBytes += rpc.GetHTTP2BodyBytes(request)
 	// A renewal with a body of known length ends by itself, and must succeed when watches have taken all resident memory.
 	pools := r.method.Pools
 	if r.method.Kind != rpc.Bidirectional || pools == r.Plan.Renewals && request.ContentLength >= 0 {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"strings"
 
+	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/activity"
 )
 
@@ -39,6 +40,7 @@ func (s *Server) GetMonitor() *activity.Monitor { return s.monitor }
 // VisitClients implements activity.Source. calls is valid only during visit.
 func (s *Server) VisitClients(visit func(client *activity.Client, heldBytes int64, calls []*activity.Call)) {
 	var calls []*activity.Call
+	var clientIDs []budget.ClientID
 	for _, c := range s.getConnections() {
 		client := c.client.Load()
 		if client == nil {
@@ -49,10 +51,17 @@ func (s *Server) VisitClients(visit func(client *activity.Client, heldBytes int6
 		for _, stream := range c.streams {
 			calls = append(calls, &stream.call)
 		}
-		if c.httpCall != nil {
-			calls = append(calls, &c.httpCall.call)
+		clientIDs = append(clientIDs[:0], c.clientID)
+		for _, call := range c.httpCalls {
+			if calls = append(calls, &call.call); call.clientID != c.clientID {
+				clientIDs = append(clientIDs, call.clientID)
+			}
 		}
 		c.mutex.Unlock()
-		visit(client, s.options.Plan.GetClientBytes(c.clientID), calls)
+		var heldBytes int64
+		for _, clientID := range clientIDs {
+			heldBytes += s.options.Plan.GetClientBytes(clientID)
+		}
+		visit(client, heldBytes, calls)
 	}
 }

@@ -53,7 +53,12 @@ func (s *Server) closeStalledConnections(usages []connectionUsage) {
 	var socketHolders, poolHolders []stalledHolder
 	for _, usage := range usages {
 		if usage.drainDuration >= drainTimeout {
-			s.endStalledCalls("drain_timeout", stalledHolder{usage.connection, usage.drainDuration, usage.socketBytes}, func(stream *Stream) bool {
+			holder := stalledHolder{usage.connection, usage.drainDuration, usage.socketBytes}
+			if calls := usage.connection.selectStalledHTTPCalls(drainTimeout); len(calls) > 0 {
+				s.endStalledHTTPCalls("drain_timeout", holder, calls)
+				continue
+			}
+			s.endStalledCalls("drain_timeout", holder, func(stream *Stream) bool {
 				return stream.isDrainingLocked() && stream.stall.duration >= drainTimeout
 			})
 			continue
@@ -85,13 +90,17 @@ func (s *Server) closeStalledConnections(usages []connectionUsage) {
 			return stream.hasStallTimedOutLocked() && s.canHoldMemory(stream.method, pool)
 		}
 		for index, holder := range poolHolders {
-			poolHolders[index].heldBytes = 0
+			_, poolHolders[index].heldBytes = holder.connection.selectReclaimableHTTPCalls(pool)
 			if streams, needsClose := holder.connection.selectStreams(isReclaimable); needsClose || len(streams) > 0 {
 				poolHolders[index].heldBytes = pool.GetHeldBytes(holder.connection.clientID)
 			}
 		}
 		for _, holder := range selectLongestStalled(poolHolders, status.UsedBytes/reclaimDivisor) {
-			s.endStalledCalls(status.Name, holder, isReclaimable)
+			if calls, _ := holder.connection.selectReclaimableHTTPCalls(pool); len(calls) > 0 {
+				s.endStalledHTTPCalls(status.Name, holder, calls)
+			} else {
+				s.endStalledCalls(status.Name, holder, isReclaimable)
+			}
 		}
 	}
 }
@@ -146,7 +155,7 @@ func (s *Server) canHoldMemory(method *servedMethod, pool *budget.Pool) bool {
 }
 
 // selectStreams calls isSelected under c.mutex. It also reports whether only closing the connection frees the
-// memory of its calls: a blocked write keeps its buffers, and an HTTP call has no other way to end.
+// memory of its calls: a blocked write keeps its buffers.
 func (c *connection) selectStreams(isSelected func(*Stream) bool) (streams []*Stream, needsClose bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -155,7 +164,7 @@ func (c *connection) selectStreams(isSelected func(*Stream) bool) (streams []*St
 			streams = append(streams, stream)
 		}
 	}
-	return streams, c.isWriteBlocked || c.httpCall != nil
+	return streams, c.isWriteBlocked
 }
 
 // endStalledCalls aborts the selected streams of holder, or closes its connection if that would not free their memory.
@@ -168,11 +177,15 @@ func (s *Server) endStalledCalls(limitName string, holder stalledHolder, isSelec
 	s.abortStreams(limitName, holder, streams)
 }
 
-func (s *Server) abortStreams(limitName string, holder stalledHolder, streams []*Stream) {
+func (s *Server) logResets(limitName string, holder stalledHolder, streamCount int) {
 	s.resetLog.Do(func() {
 		s.options.Logger.Warn("resetting streams whose client does not read", "remote_address", holder.connection.RemoteAddr(),
-			"stream_count", len(streams), "stall_duration", holder.stallDuration, "limit", limitName, "held_bytes", holder.heldBytes)
+			"stream_count", streamCount, "stall_duration", holder.stallDuration, "limit", limitName, "held_bytes", holder.heldBytes)
 	})
+}
+
+func (s *Server) abortStreams(limitName string, holder stalledHolder, streams []*Stream) {
+	s.logResets(limitName, holder, len(streams))
 	for _, stream := range streams {
 		s.metrics.resetStreams.Inc()
 		stream.Abort()
@@ -227,7 +240,7 @@ func (s *Server) closeIdleConnections() {
 	for _, connection := range s.getConnections() {
 		candidate := idleConnection{connection: connection}
 		connection.mutex.Lock()
-		if len(connection.streams) == 0 && !connection.isOnReserve.Load() && !connection.hasHTTPRequest.Load() && !connection.isProbe() {
+		if len(connection.streams) == 0 && !connection.isOnReserve.Load() && connection.httpRequestCount.Load() == 0 && !connection.isProbe() {
 			candidate.idleDuration, candidate.isUsed = s.getRunningTime()-connection.activeTime, connection.isUsed
 		}
 		connection.mutex.Unlock()

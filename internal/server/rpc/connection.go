@@ -60,8 +60,12 @@ type connection struct {
 	isReading, isWriting atomic.Bool
 	// writeMutex is held during Write.
 	writeMutex sync.Mutex
-	// hasHTTPRequest is true while an HTTP handler runs.
-	hasHTTPRequest atomic.Bool
+	// httpInputMutex makes the calls of an HTTP connection take the reader's role in recordInput in turn. It precedes mutex.
+	httpInputMutex sync.Mutex
+	// httpRequestCount counts the running HTTP handlers.
+	httpRequestCount atomic.Int32
+	// openingRequests is nil unless net/http serves the connection with HTTP/2.
+	openingRequests atomic.Pointer[openingRequests]
 	// probeDeadline is the running time until which the connection counts as a probe, or zero.
 	probeDeadline atomic.Int64
 	// callDurations has, for each pool of streams, the longest time.Duration of the ended calls. Each later call halves it.
@@ -92,8 +96,8 @@ type connection struct {
 	usedPrepayments []*servedMethod
 	// isWriteBlocked means that the last sweep found a write of the transport on a stalled socket.
 	isWriteBlocked bool
-	// httpCall is the running call of an HTTP connection, or nil.
-	httpCall *HTTPCall
+	// httpCalls holds the running calls of an HTTP connection.
+	httpCalls []*HTTPCall
 }
 
 // isWaitingForInput reports whether the reader waits for the client.
@@ -112,6 +116,14 @@ func (c *connection) getWrittenBytes() int64 {
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
+	count, err := c.readInput(buffer)
+	if opening := c.openingRequests.Load(); opening != nil {
+		opening.addInput(c.server.ctx, buffer[:count])
+	}
+	return count, err
+}
+
+func (c *connection) readInput(buffer []byte) (int, error) {
 	if c.headerLines != nil && c.headerLines.isExceeded() {
 		return 0, errTooManyHeaderLines
 	}
@@ -173,8 +185,8 @@ func (c *connection) Close() error {
 	err := c.Conn.Close()
 	c.mutex.Lock()
 	c.isClosed = true
-	if c.httpCall != nil {
-		c.httpCall.cancel()
+	for _, call := range c.httpCalls {
+		call.cancel()
 	}
 	for _, stream := range c.streams {
 		stream.resumeIfWakingLocked()
@@ -183,6 +195,9 @@ func (c *connection) Close() error {
 	c.memory.resident.releaseForGood()
 	c.memory.buffers.releaseForGood()
 	c.mutex.Unlock()
+	if opening := c.openingRequests.Load(); opening != nil {
+		opening.releaseForGood()
+	}
 	c.readerWakeup.Notify()
 	c.server.removeConnection(c)
 	return err

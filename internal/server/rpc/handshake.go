@@ -140,8 +140,13 @@ func (s *Server) dispatchConnection(connection *connection) error {
 		if err := connection.limitUnsentBytes(); err != nil {
 			return err
 		}
+		listener := s.httpListener
+		if connection.headerLines == nil {
+			listener = s.http2Listener
+			connection.openingRequests.Store(newOpeningRequests(s.options.Plan.WriteBuffers.NewReservation(connection.clientID)))
+		}
 		cancelReset() // A call can begin before handOff returns, and Stop must let it finish.
-		return s.httpListener.handOff(connection)
+		return listener.handOff(connection)
 	}
 	if err := connection.admitGRPC(ctx); err != nil {
 		return err

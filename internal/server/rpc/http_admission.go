@@ -10,10 +10,10 @@ import (
 // that a gRPC call has before it waits, because gRPC calls overtake the pool's waiters.
 func (h *HTTPCall) ReserveCall(ctx context.Context, sizeBytes int64) (*budget.Reservation, error) {
 	c, pool := h.connection, h.method.Pools.Streams
-	if reservation, isReserved := pool.TryReserve(c.clientID, sizeBytes); isReserved {
+	if reservation, isReserved := pool.TryReserve(h.clientID, sizeBytes); isReserved {
 		return reservation, nil
 	}
-	target := charge{reservation: pool.NewReservation(c.clientID)}
+	target := charge{reservation: pool.NewReservation(h.clientID)}
 	c.mutex.Lock()
 	isReserved := c.tryReserveSmallCallLocked(h.method, &target, sizeBytes) ||
 		// Memory that is free belongs to the waiters, so only a preemption starts the charge.
@@ -23,5 +23,5 @@ func (h *HTTPCall) ReserveCall(ctx context.Context, sizeBytes int64) (*budget.Re
 		return target.reservation, nil
 	}
 	target.reservation.Release()
-	return pool.Reserve(ctx, c.clientID, sizeBytes)
+	return pool.Reserve(ctx, h.clientID, sizeBytes)
 }

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,9 @@ type HTTPCall struct {
 	connection *connection
 	method     *servedMethod
 	call       activity.Call
-	isHTTP2    bool
+	clientID   budget.ClientID
+	// http2Request is nil in HTTP/1.
+	http2Request *http2Request
 	// writeSequence is incremented before and after each write, so it is odd during one.
 	writeSequence atomic.Uint64
 
@@ -40,12 +43,15 @@ func StartHTTPCall(request *http.Request, fullName string) (*HTTPCall, error) {
 	if !c.server.httpCallMutex.TryRLock() {
 		return nil, rpctypes.ErrGRPCStopped
 	}
-	h := &HTTPCall{connection: c, method: c.server.methodsByName[fullName], isHTTP2: request.ProtoMajor == 2}
+	h := &HTTPCall{connection: c, method: c.server.methodsByName[fullName], clientID: c.clientID}
+	if h.http2Request, _ = request.Context().Value(http2RequestKey{}).(*http2Request); h.http2Request != nil {
+		h.clientID = h.http2Request.clientID
+	}
 	h.ctx, h.cancel = context.WithCancel(request.Context())
 	c.startCall(&h.call, h.method, request.Header.Values)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.httpCall = h; c.isClosed {
+	if c.httpCalls = append(c.httpCalls, h); c.isClosed {
 		h.cancel()
 	}
 	return h, nil
@@ -62,29 +68,44 @@ func (h *HTTPCall) RecordResult(err error) error {
 // End follows the last write to writer.
 func (h *HTTPCall) End(writer http.ResponseWriter) {
 	// net/http has yet to write what it has buffered. An error means that the connection is closed.
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(drainTimeout))
+	// In HTTP/2, nothing would stop the deadline's timer if the stream has ended, and it would keep the whole connection on the heap.
+	if h.http2Request == nil {
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(drainTimeout))
+	}
 	c := h.connection
 	c.mutex.Lock()
-	c.httpCall, c.isUsed, c.activeTime = nil, true, c.server.getRunningTime()
+	c.httpCalls = slices.DeleteFunc(c.httpCalls, func(other *HTTPCall) bool { return other == h })
+	c.isUsed, c.activeTime = true, c.server.getRunningTime()
 	c.mutex.Unlock()
 	h.cancel()
 	c.server.httpCallMutex.RUnlock()
 }
 
-// Abort closes the connection, which has no other call.
-func (h *HTTPCall) Abort() { h.connection.resetConnection() }
+// Abort resets the call's HTTP/2 stream, or closes its HTTP/1 connection.
+func (h *HTTPCall) Abort() {
+	if h.http2Request == nil {
+		h.connection.resetConnection()
+		return
+	}
+	h.http2Request.resetStream()
+	h.cancel()
+}
 
 // Context ends when the client cancels or the connection closes.
 func (h *HTTPCall) Context() context.Context { return h.ctx }
 
-// GetClientID identifies the call's connection in the memory ledger.
-func (h *HTTPCall) GetClientID() budget.ClientID { return h.connection.clientID }
+// GetClientID identifies the call in the memory ledger.
+func (h *HTTPCall) GetClientID() budget.ClientID { return h.clientID }
 
 // GetClient identifies the call's connection in reports.
 func (h *HTTPCall) GetClient() *activity.Client { return h.connection.client.Load() }
 
 // RecordInput follows a read of sizeBytes from the request's body, and sizes the socket's buffer.
-func (h *HTTPCall) RecordInput(sizeBytes int) { h.connection.recordInput(sizeBytes) }
+func (h *HTTPCall) RecordInput(sizeBytes int) {
+	h.connection.httpInputMutex.Lock()
+	defer h.connection.httpInputMutex.Unlock()
+	h.connection.recordInput(sizeBytes)
+}
 
 // RecordRequest counts a request message that arrived in sizeBytes.
 func (h *HTTPCall) RecordRequest(message proto.Message, sizeBytes int64) {
@@ -131,7 +152,7 @@ func (h *HTTPCall) OnStall(timeout time.Duration, report func()) {
 // peer has accepted nothing. net/http does not expose the windows of HTTP/2, so there the first condition suffices.
 func (h *HTTPCall) sampleStallLocked(isSocketStalled bool) (isWriting bool) {
 	sequence := h.writeSequence.Load()
-	if isWriting = sequence%2 == 1; isWriting && sequence == h.sweptSequence && (h.isHTTP2 || isSocketStalled) {
+	if isWriting = sequence%2 == 1; isWriting && sequence == h.sweptSequence && (h.http2Request != nil || isSocketStalled) {
 		h.stall.duration += sweepInterval
 	} else {
 		h.stall.duration = 0
@@ -146,8 +167,10 @@ func (s *Server) stopHTTP(ctx context.Context) {
 	// net/http writes the end of a response after the handler has returned.
 	ctx, cancel := context.WithTimeout(ctx, sweepInterval)
 	defer cancel()
-	_ = s.httpServer.Shutdown(ctx)
-	_ = s.httpServer.Close()
+	for _, server := range []*http.Server{s.httpServer, s.http2Server} {
+		_ = server.Shutdown(ctx)
+		_ = server.Close()
+	}
 }
 
 // UsesTLS reports whether request arrived over TLS. request.TLS is always nil.

@@ -27,7 +27,7 @@ func (c *connection) getProbeAge() time.Duration {
 func (c *connection) isProbe() bool { return c.getProbeAge() < probeDuration }
 
 func (c *connection) isSilent() bool {
-	return c.isWaitingForInput() && !c.hasHTTPRequest.Load() && getQueuedBytes(c.rawSocket, queryReceiveQueue) == 0
+	return c.isWaitingForInput() && c.httpRequestCount.Load() == 0 && getQueuedBytes(c.rawSocket, queryReceiveQueue) == 0
 }
 
 // reserveProbeConnection makes room by closing a connection on the reserve. A probe needs its connection only briefly.

@@ -99,13 +99,13 @@ type Method struct {
 
 // Server serves gRPC and HTTP on the same listeners.
 type Server struct {
-	options          Options
-	transportOptions http2.Options
-	httpServer       *http.Server
-	httpListener     *handoffListener
-	metrics          *serverMetrics
-	monitor          *activity.Monitor
-	lastClientID     atomic.Uint64
+	options                     Options
+	transportOptions            http2.Options
+	httpServer, http2Server     *http.Server
+	httpListener, http2Listener *handoffListener
+	metrics                     *serverMetrics
+	monitor                     *activity.Monitor
+	lastClientID                atomic.Uint64
 	// ctx ends at Stop; goroutines counts what Stop waits for.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -166,17 +166,20 @@ type servedMethod struct {
 
 // NewServer starts a server for methods. It has no listener until Serve.
 func NewServer(options Options, methods []Method) *Server {
+	httpRequests := newYieldQueue()
 	server := &Server{
 		options:          options,
 		pauseTimeout:     maxPauseDelay,
 		evictionTimeout:  evictionTimeout,
 		transportOptions: newTransportOptions(options),
 		httpListener:     newHandoffListener(),
+		http2Listener:    newHandoffListener(),
 		metrics:          newServerMetrics(options.Registerer, options.RecordsLatency),
 		monitor:          activity.NewMonitor(options.Logger, options.SlowThreshold),
 		connections:      map[*connection]struct{}{},
 		methodsByName:    map[string]*servedMethod{},
-		httpServer:       newHTTPServer(options.Logger),
+		httpServer:       newHTTPServer(options.Logger, httpRequests, http1IdleTimeout),
+		http2Server:      newHTTPServer(options.Logger, httpRequests, http2IdleTimeout),
 		refusalLog:       rate.Sometimes{Interval: time.Minute},
 		resetLog:         rate.Sometimes{Interval: time.Second},
 		preemptionQueues: map[*budget.Pool]*preemptionQueue{},
@@ -197,6 +200,7 @@ func NewServer(options Options, methods []Method) *Server {
 	}
 	// Serve returns only after Stop, because a handoffListener has no other error.
 	server.goroutines.Go(func() { _ = server.httpServer.Serve(server.httpListener) })
+	server.goroutines.Go(func() { _ = server.http2Server.Serve(server.http2Listener) })
 	server.goroutines.Go(server.sweepConnections)
 	return server
 }
@@ -235,7 +239,7 @@ func (s *Server) closeConnections() {
 func (s *Server) CloseConnectionsWithCalls() {
 	for _, connection := range s.getConnections() {
 		connection.mutex.Lock()
-		hasCalls := len(connection.streams) > 0 || connection.httpCall != nil
+		hasCalls := len(connection.streams) > 0 || len(connection.httpCalls) > 0
 		connection.mutex.Unlock()
 		if hasCalls {
 			connection.resetConnection()

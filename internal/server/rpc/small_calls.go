@@ -29,7 +29,7 @@ func (c *connection) recordCallSizeLocked(method *servedMethod, call *activity.C
 // tryReserveSmallCallLocked replaces target, the charge of a new call of method, with sizeBytes of RequestPools.SmallCallStreams.
 func (c *connection) tryReserveSmallCallLocked(method *servedMethod, target *charge, sizeBytes int64) bool {
 	pool := method.Pools.SmallCallStreams
-	if pool == nil || method.Kind != Unary || c.smallCallCount < minSmallCallCount || len(c.streams) >= maxSmallCallStreamCount {
+	if pool == nil || method.Kind != Unary || c.smallCallCount < minSmallCallCount || len(c.streams)+len(c.httpCalls) >= maxSmallCallStreamCount {
 		return false
 	}
 	reservation, isReserved := pool.TryReserve(c.clientID, sizeBytes)

@@ -183,10 +183,11 @@ func (c *connection) sweepStreams(status *http2.ConnectionStatus, usage *connect
 	// The transport's own reservation covers its heap first, and then its unsent data.
 	usage.writeBufferBytes = max(heapBytes-c.memory.buffers.reservedBytes, 0)
 	usage.socketBytes += max(heapBytes-c.memory.buffers.reservedBytes, -usage.unsentBytes)
-	if call := c.httpCall; call != nil {
-		isBusy = call.sampleStallLocked(usage.socketStallDuration > 0)
+	for _, call := range c.httpCalls {
+		isBusy = call.sampleStallLocked(usage.socketStallDuration > 0) || isBusy
 		actions = call.stall.appendDueReport(actions)
-		usage.stallDuration, usage.drainDuration = call.stall.duration, call.stall.duration
+		usage.stallDuration = max(usage.stallDuration, call.stall.duration)
+		usage.drainDuration = usage.stallDuration
 	}
 	return actions, isBusy
 }
