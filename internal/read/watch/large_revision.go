@@ -125,7 +125,8 @@ func (s *Stream) measureMessage() (waitReason, error) {
 
 // writeNextPiece is a step of stateWriting.
 func (s *Stream) writeNextPiece(batch *history.Batch) (waitReason, error) {
-	l, w, isWritable := s.large, s.large.watcher, s.acceptsEvents()
+	// The transport withholds memory from a stream whose client does not read.
+	l, w, isWritable := s.large, s.large.watcher, s.acceptsEvents() && !s.isAwaitingMemory.Load()
 	switch {
 	case w.load != nil:
 		return waitLoad, nil
@@ -141,6 +142,9 @@ func (s *Stream) writeNextPiece(batch *history.Batch) (waitReason, error) {
 	case !isWritable:
 		if l.spill == nil {
 			s.wakeAfterSpillDelay()
+		}
+		if s.isAwaitingMemory.Load() {
+			return waitMemory, nil
 		}
 		return s.awaitEventCapacity(), nil
 	}
@@ -160,6 +164,9 @@ func (s *Stream) writeNextPiece(batch *history.Batch) (waitReason, error) {
 	eventBytes := min(batch.SizeBytes-l.offsetBytes, limitBytes)
 	p, reason := s.reservePiece(len(l.prefix) + eventBytes)
 	if p == nil {
+		if l.spill == nil {
+			s.wakeAfterSpillDelay()
+		}
 		return reason, nil
 	}
 	if !s.holdPin() {

@@ -58,7 +58,7 @@ type streamOutput struct {
 	priority    Priority
 	// hasSentHeaders means that a batch has taken a header block.
 	hasSentHeaders bool
-	// writable is nil until a WaitQueuedAtMost waits, for waitLimitBytes.
+	// writable is nil until WaitForCredit waits, or WaitQueuedAtMost, for waitLimitBytes.
 	writable       wait.Signal
 	waitLimitBytes int64
 	onWritable     []func()

@@ -100,9 +100,7 @@ func (s *Stream) ReservePiece(sizeBytes int64) (*budget.Reservation, error) {
 			return nil, err
 		}
 	}
-	s.pieceWaitStartTime.Store(int64(s.connection.server.getRunningTime()))
-	defer s.pieceWaitStartTime.Store(0)
-	return s.method.Pools.Responses.ReserveWithoutTimeout(s.Context(), s.GetClientID(), sizeBytes)
+	return s.reserveOutsideHeadroom(sizeBytes)
 }
 
 // TryReservePiece reports false where ReservePiece would wait.
@@ -110,7 +108,7 @@ func (s *Stream) TryReservePiece(sizeBytes int64) (*budget.Reservation, bool) {
 	switch queuedBytes := s.getQueuedBytes(); {
 	case queuedBytes == 0 && sizeBytes <= maxUnreservedBytes:
 		return nil, true
-	case queuedBytes > http2.WritableBytes:
+	case queuedBytes > http2.WritableBytes || s.takesHeadroom(sizeBytes, sizeBytes):
 		return nil, false
 	}
 	return s.method.Pools.Responses.TryReserve(s.GetClientID(), sizeBytes)
