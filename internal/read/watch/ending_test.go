@@ -9,7 +9,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 func (f *fixture) openStreamOf(client Client) *testStream {
@@ -83,17 +82,16 @@ func TestEndDoesNotWaitForABlockedClient(t *testing.T) {
 // A member that is cut off does not learn of the compaction, and so sends no progress.
 func TestIdleRangeWatchResumesAfterACompactionThatItsMemberMissed(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "the watch resumed as compacted", func(t *testing.T) {
-		f := newFixture(t, Options{MonitorInterval: time.Minute})
-		ended := f.openStreamOf(Client{Kind: ClientV3})
-		startRevision := ended.createWatch(newPrefixRequest("idle/", 0)).Header.Revision
-		f.putKeys("other/", 3, 1)
-		f.waitForPublication()
-		f.hub.AbortStreams(errors.New("cause"))
-		for response, err := ended.receive(); err == nil; response, err = ended.receive() {
-			startRevision = response.Header.Revision + 1
-		}
-		f.Compact(mvcc.Revision(f.getRevision()))
-		require.Zero(t, f.resumeWatch(ClientV3, "idle/", "idle0", mvcc.Revision(startRevision)).CompactRevision, "the watch resumed as compacted")
-	})
+	f := newFixture(t, Options{MonitorInterval: time.Minute})
+	f.Put("first", "")
+	ended := f.openStreamOf(Client{Kind: ClientV3})
+	startRevision := ended.createWatch(newPrefixRequest("idle/", 0)).Header.Revision
+	f.putKeys("other/", 3, 1)
+	f.waitForPublication()
+	f.hub.AbortStreams(errors.New("cause"))
+	for response, err := ended.receive(); err == nil; response, err = ended.receive() {
+		startRevision = response.Header.Revision + 1
+	}
+	f.Compact(mvcc.Revision(f.getRevision()))
+	require.Zero(t, f.resumeWatch(ClientV3, "idle/", "idle0", mvcc.Revision(startRevision)).CompactRevision, "the watch resumed as compacted")
 }

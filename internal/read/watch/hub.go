@@ -79,6 +79,8 @@ type Options struct {
 	CreateSpillFile func() (vfs.File, error)
 	// GetSpareDiskBytes returns the free space of that file system that writes do not need.
 	GetSpareDiskBytes func() int64
+	// GetImportedRevision bounds the revisions that were copied from another cluster, and can lack events. It may be nil if there are none.
+	GetImportedRevision func() mvcc.Revision
 
 	ProgressNotifyInterval time.Duration
 	// StallTimeout is how long a stream that is not shared may accept nothing.
@@ -115,6 +117,9 @@ func (o *Options) applyDefaults() {
 	o.BatchSizeBytes = min(cmp.Or(o.BatchSizeBytes, defaultBatchSizeBytes), defaultBatchSizeBytes)
 	o.FragmentSizeBytes = cmp.Or(o.FragmentSizeBytes, DefaultFragmentSizeBytes)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
+	if o.GetImportedRevision == nil {
+		o.GetImportedRevision = func() mvcc.Revision { return 0 }
+	}
 }
 
 // Hub serves all Watch streams of a member.
@@ -123,6 +128,9 @@ type Hub struct {
 	metrics *metrics
 	history *history.Reader
 	pieces  piecePool
+
+	compactedHistory *compactedHistory
+
 	// batchLimitBytes is the current limit on the events of one piece.
 	batchLimitBytes atomic.Int64
 	// isSendPoolLow is set with batchLimitBytes. isDraining is the monitor's last result of Store.IsDraining.
@@ -187,6 +195,8 @@ func NewHub(options Options) (*Hub, error) {
 	monitor := newMonitor(hub)
 	hub.goroutines.Go(hub.runDispatcher)
 	hub.goroutines.Go(monitor.run)
+	hub.compactedHistory = newCompactedHistory(&hub.options)
+	hub.goroutines.Go(func() { hub.compactedHistory.followCompactions(hub.ctx) })
 	return hub, nil
 }
 
@@ -197,6 +207,7 @@ func (h *Hub) Close() {
 	h.mutex.Unlock()
 	h.visitStreams(func(s *Stream) { s.fail(ErrClosed) })
 	h.goroutines.Wait()
+	h.compactedHistory.releasePin()
 	h.history.Close()
 }
 

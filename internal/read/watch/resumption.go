@@ -16,25 +16,34 @@ const (
 	resumptionRefused    = -2
 )
 
-// canSkipHistory reports whether skipUnchangedHistory applies to a watch of keys.
-func (s *Stream) canSkipHistory(keys mvcc.KeyRange) bool {
-	return s.clientKind == ClientV3 && keys.IsSingleKey()
-}
-
 // skipUnchangedHistory returns the first revision that a watch of keys from startRevision needs. That is startRevision, unless it
-// is compacted and the watch's only key has provably not changed since. clientv3 resumes an idle watch there after any broken
-// stream, and its Barrier takes the compaction error for a release.
-func (s *Stream) skipUnchangedHistory(keys mvcc.KeyRange, startRevision mvcc.Revision) (mvcc.Revision, error) {
-	store := s.hub.options.Store
-	if _, compacted := store.GetRevisions(); !s.canSkipHistory(keys) || startRevision == 0 || startRevision >= compacted {
+// is compacted and keys have provably not changed since. clientv3 resumes an idle watch there after any broken
+// stream. Its Barrier takes the compaction error for a release, and its naming package stops updating.
+func (s *Stream) skipUnchangedHistory(keys mvcc.KeyRange, startRevision mvcc.Revision) (firstRevision mvcc.Revision, err error) {
+	if _, compacted := s.hub.options.Store.GetRevisions(); s.clientKind != ClientV3 || startRevision == 0 || startRevision >= compacted {
 		return startRevision, nil
 	}
+	if firstRevision = startRevision; keys.IsSingleKey() {
+		firstRevision, err = s.skipUnchangedVersion(keys.Start, startRevision)
+	}
+	if firstRevision == startRevision && err == nil {
+		firstRevision, err = s.hub.compactedHistory.skipUnchangedRevisions(s.transport.Context(), keys, startRevision)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%w: read the history of a resumed watch: %w", ErrAborted, err)
+	}
+	return firstRevision, nil
+}
+
+// skipUnchangedVersion is skipUnchangedHistory for a key that exists. It needs no compactedHistory, and so also works after a restart or a snapshot.
+func (s *Stream) skipUnchangedVersion(key []byte, startRevision mvcc.Revision) (mvcc.Revision, error) {
+	store := s.hub.options.Store
 	firstRevision := startRevision
 	err := s.hub.options.Scheduler.RunStep(s.transport.Context(), admission.PointRead, s.transport.GetClientID(), func() error {
 		current, compacted := store.GetRevisions()
 		// The next compaction is less likely to pass current. A key that has changed since can still be unchanged at compacted.
 		for _, revision := range [...]mvcc.Revision{current, compacted} {
-			version, isLive, err := store.GetVersion(keys.Start, mvcc.AtRevision(revision))
+			version, isLive, err := store.GetVersion(key, mvcc.AtRevision(revision))
 			if err != nil && !errors.Is(err, mvcc.ErrCompacted) {
 				return err
 			}
@@ -45,16 +54,13 @@ func (s *Stream) skipUnchangedHistory(keys mvcc.KeyRange, startRevision mvcc.Rev
 		}
 		return nil
 	})
-	if err != nil {
-		return 0, fmt.Errorf("%w: read the key of a resumed watch: %w", ErrAborted, err)
-	}
-	return firstRevision, nil
+	return firstRevision, err
 }
 
 // resumeOrCancelCompacted applies skipUnchangedHistory to w, whose cursor at nextRevision a compaction or a snapshot has passed.
 // The whole stream waits for that read, so the count of goroutines does not depend on the count of watchers.
 func (s *Stream) resumeOrCancelCompacted(w *watcher, nextRevision mvcc.Revision) (waitReason, error) {
-	if !s.canSkipHistory(w.group.keyRange) || w.hasForeignRevision || w.startRevision < s.getGapEnd(w) {
+	if s.clientKind != ClientV3 || w.hasForeignRevision || w.startRevision < s.getGapEnd(w) {
 		return s.cancelCompacted(w)
 	}
 	switch skippedCount := w.skippedRevisionCount.Load(); skippedCount {

@@ -30,6 +30,8 @@ func TestCompactedWatchOfClientV3ResumesOnlyIfItsKeyIsUnchanged(t *testing.T) {
 	f.Delete("deleted")
 	f.Delete("recreated")
 	f.Put("recreated", "old")
+	f.Put("missing", "")
+	f.Delete("missing")
 	f.CompactPhysically(f.Put("filler", ""))
 	deletionRevision := f.Delete("deleted later")
 
@@ -56,6 +58,10 @@ func changeKeys(store *mvcctest.Fixture) (deletionRevision mvcc.Revision) {
 	store.Delete("deleted")
 	store.Delete("recreated")
 	store.Put("recreated", "old")
+	for _, key := range []string{"missing", "range/key"} {
+		store.Put(key, "")
+		store.Delete(key)
+	}
 	store.Put("filler", "")
 	return store.Delete("deleted later")
 }

@@ -50,7 +50,7 @@ type watcher struct {
 	isQueued bool
 	// wasCurrent means that the watcher has had no backlog at some time.
 	wasCurrent bool
-	// isCompacted means that the watcher's next response is its cancellation, unless its only key is unchanged.
+	// isCompacted means that the watcher's next response is its cancellation, unless its keys are unchanged.
 	isCompacted bool
 	// hasForeignRevision is the result of Stream.isForeignRevision for startRevision.
 	hasForeignRevision bool

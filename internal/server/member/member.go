@@ -269,7 +269,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 
 	hub, err := watch.NewHub(watch.Options{
 		Store: store, Cache: plan.WatchCache, SendPool: plan.WatchSend, WatcherPool: plan.Watchers, PreviousValuePool: plan.PreviousValues, Scheduler: m.scheduler,
-		CreateSpillFile: m.storage.directory.CreateUnlinkedFile, GetSpareDiskBytes: m.storage.disk.GetSpareBytes,
+		CreateSpillFile: m.storage.directory.CreateUnlinkedFile, GetSpareDiskBytes: m.storage.disk.GetSpareBytes, GetImportedRevision: applier.GetImportedRevision,
 		ProgressNotifyInterval: settings.ProgressNotifyInterval, StallTimeout: settings.WatchStallTimeout, LagTimeout: settings.WatchLagTimeout,
 		Logger: m.logger, Registerer: m.registry,
 	})
