@@ -17,9 +17,9 @@ import (
 )
 
 // pauseClientWithoutASpill returns a client that is paused inside the revision of puts, which the member cannot copy to its disk.
-func pauseClientWithoutASpill(t *testing.T) (_ *fixture, _ *historyChecker, puts []mvcctest.Operation) {
+func pauseClientWithoutASpill(t *testing.T, sendPoolBytes int64) (_ *fixture, _ *historyChecker, puts []mvcctest.Operation) {
 	var hasFailed atomic.Bool
-	f := newFixture(t, Options{Cache: budget.NewFixedCache(1 << 20), MonitorInterval: 5 * time.Millisecond, CreateSpillFile: func() (vfs.File, error) {
+	f := newFixture(t, Options{Cache: budget.NewFixedCache(1 << 20), SendPool: budget.NewPool("send", sendPoolBytes), MonitorInterval: 5 * time.Millisecond, CreateSpillFile: func() (vfs.File, error) {
 		hasFailed.Store(true)
 		return nil, syscall.ENOSPC
 	}})
@@ -32,31 +32,71 @@ func pauseClientWithoutASpill(t *testing.T) (_ *fixture, _ *historyChecker, puts
 	return f, c, puts
 }
 
+// The first send pool can hold the revision of pauseClientWithoutASpill, and the second cannot.
+const largeSendPoolBytes, smallSendPoolBytes = 64 << 20, 2 << 20
+
+func checkPausedClientDelaysNoReclamation(t *testing.T, sendPoolBytes int64, timeout time.Duration) {
+	f, c, puts := pauseClientWithoutASpill(t, sendPoolBytes)
+	f.putKeys("busy/", len(puts), 10)
+	f.Flush()
+	revision := f.Put("other", "1")
+	f.Compact(revision)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	require.NoError(t, f.Store.WaitForReclamation(ctx, revision), "the paused client delays the reclamation")
+	require.NoError(t, c.receiveAll())
+}
+
 func TestPausedClientWithoutASpillDelaysNoReclamation(t *testing.T) {
 	t.Parallel()
+	checkPausedClientDelaysNoReclamation(t, largeSendPoolBytes, testTimeout)
+}
+
+func TestPausedClientWithoutDiskOrMemoryDelaysNoReclamation(t *testing.T) {
+	t.Parallel()
 	expectedfailure.Run(t, "the paused client delays the reclamation", func(t *testing.T) {
-		f, _, puts := pauseClientWithoutASpill(t)
-		f.putKeys("busy/", len(puts), 10)
-		f.Flush()
-		revision := f.Put("other", "1")
-		f.Compact(revision)
 		// The pin lasts for 10 minutes, so a longer timeout has the same result.
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-		defer cancel()
-		require.NoError(t, f.Store.WaitForReclamation(ctx, revision), "the paused client delays the reclamation")
+		checkPausedClientDelaysNoReclamation(t, smallSendPoolBytes, 2*time.Second)
 	})
+}
+
+func checkSnapshotEndsNoStream(t *testing.T, sendPoolBytes int64) {
+	f, c, puts := pauseClientWithoutASpill(t, sendPoolBytes)
+	leader := mvcctest.New(t, mvcctest.Options{})
+	leader.Apply(puts...)
+	putKeys(leader, "busy/", len(puts), 10)
+	leader.Flush()
+	leader.CompactPhysically(leader.Put("other", "1"))
+	if sendPoolBytes == largeSendPoolBytes {
+		// A member also waits for its pins before it installs a snapshot.
+		defer f.Store.DrainPins(t.Context())()
+	}
+	f.InstallSnapshot(leader)
+	require.NoError(t, c.receiveAll(), "the snapshot has ended the stream")
 }
 
 func TestSnapshotAfterAFailedSpillEndsNoStream(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "the snapshot has ended the stream", func(t *testing.T) {
-		f, c, puts := pauseClientWithoutASpill(t)
-		leader := mvcctest.New(t, mvcctest.Options{})
-		leader.Apply(puts...)
-		putKeys(leader, "busy/", len(puts), 10)
-		leader.Flush()
-		leader.CompactPhysically(leader.Put("other", "1"))
-		f.InstallSnapshot(leader)
-		require.NoError(t, c.receiveAll(), "the snapshot has ended the stream")
-	})
+	checkSnapshotEndsNoStream(t, largeSendPoolBytes)
+}
+
+func TestSnapshotWithoutDiskOrMemoryEndsNoStream(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "the snapshot has ended the stream", func(t *testing.T) { checkSnapshotEndsNoStream(t, smallSendPoolBytes) })
+}
+
+func TestFragmentsFollowAMessageThatWasCopiedToMemory(t *testing.T) {
+	t.Parallel()
+	var failureCount atomic.Int64
+	f := newFixture(t, Options{FragmentSizeBytes: 1 << 20, MonitorInterval: time.Millisecond, CreateSpillFile: func() (vfs.File, error) {
+		failureCount.Add(1)
+		return nil, syscall.ENOSPC
+	}})
+	request := newPrefixRequest("key/", 0)
+	request.Fragment = true
+	c, value := f.startWatch(request), drawValue(rand.New(rand.NewPCG(1, 0)), 400<<10)
+	f.Apply(newPut("key/1", value), newPut("key/2", value), newPut("key/3", value), newPut("key/4", value), newPut("key/5", value))
+	waitUntil(t, func() bool { return failureCount.Load() > 0 })
+	require.NoError(t, c.receiveAll())
+	require.Empty(t, c.compacted)
 }

@@ -237,9 +237,13 @@ func (s *Stream) advanceMessage(batch *history.Batch, eventBytes int) {
 	if l.offsetBytes += eventBytes; l.offsetBytes == batch.SizeBytes {
 		l.next, l.offsetBytes = batch.Next, 0
 	}
-	if l.remainingBytes > 0 {
-		return
+	if l.remainingBytes == 0 {
+		s.finishMessage()
 	}
+}
+
+func (s *Stream) finishMessage() {
+	l := s.large
 	l.query.From, l.next, s.state = l.messageEnd, l.messageEnd, stateMeasuring
 	if l.query.IsEmpty() {
 		s.finishLargeRevision()

@@ -28,13 +28,13 @@ type spill struct {
 	// A client decodes only complete messages, so comparing them before a message's last piece is early enough.
 	checksums    []uint32
 	readChecksum uint32
-	// nextPiece was read from file, and is not yet written.
+	// nextPiece is not yet written. It was read from file, or else is the result of copyMessageToMemory.
 	nextPiece *piece
 }
 
 // startSpill copies the rest of the large revision, and leaves the sender's position unchanged.
 func (s *Stream) startSpill() {
-	started, position := new(spill), s.large.messagePosition
+	started, position, prefix := new(spill), s.large.messagePosition, s.large.prefix
 	s.large.spill, s.state = started, stateSpilling
 	s.runSpillTask(started, func(ctx context.Context) {
 		err := s.hub.writeSpill(ctx, started, position)
@@ -43,8 +43,11 @@ func (s *Stream) startSpill() {
 			return
 		}
 		s.hub.releaseSpill(started)
-		if ctx.Err() == nil && !errors.Is(err, mvcc.ErrCompacted) {
-			s.hub.options.Logger.Warn("cannot copy a partly sent revision to disk; reclamation waits until the watch client has read it", "revision", position.next.Revision, "error", err)
+		if ctx.Err() != nil || errors.Is(err, mvcc.ErrCompacted) {
+			return
+		}
+		if started.nextPiece = s.copyMessageToMemory(ctx, prefix, position); started.nextPiece == nil {
+			s.hub.options.Logger.Warn("cannot copy a partly sent revision to disk or memory; reclamation waits until the watch client has read it", "revision", position.next.Revision, "error", err)
 		}
 	})
 }
@@ -105,12 +108,12 @@ func (h *Hub) writeSpill(ctx context.Context, target *spill, position messagePos
 	})
 }
 
-// awaitSpill is a step of stateSpilling. After a failure the sender continues from the store, and keeps its pin.
+// awaitSpill is a step of stateSpilling. Without any copy the sender continues from the store, and keeps its pin.
 func (s *Stream) awaitSpill() waitReason {
 	switch l := s.large; {
 	case l.spill.isBusy.Load():
 		return waitDisk
-	case l.spill.file == nil:
+	case l.spill.file == nil && l.spill.nextPiece == nil:
 		s.state = stateWriting
 	default:
 		l.pin.Release()
@@ -125,6 +128,8 @@ func (s *Stream) sendSpilledPiece() (waitReason, error) {
 	switch {
 	case source.isBusy.Load():
 		return waitDisk, nil
+	case source.file == nil:
+		return s.sendCopiedMessage()
 	case source.nextPiece != nil:
 		if err := s.getError(); err != nil {
 			return waitNone, err // The read may have failed.

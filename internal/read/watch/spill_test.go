@@ -137,7 +137,7 @@ func TestCompactionAfterAFailedSpillEndsNoIdleWatch(t *testing.T) {
 	t.Parallel()
 	const monitorInterval = 5 * time.Millisecond
 	var failureCount atomic.Int64
-	f := newFixture(t, Options{Cache: budget.NewFixedCache(1 << 20), MonitorInterval: monitorInterval, CreateSpillFile: func() (vfs.File, error) {
+	f := newFixture(t, Options{Cache: budget.NewFixedCache(1 << 20), SendPool: budget.NewPool("send", smallSendPoolBytes), MonitorInterval: monitorInterval, CreateSpillFile: func() (vfs.File, error) {
 		failureCount.Add(1)
 		return nil, syscall.ENOSPC
 	}})
@@ -161,4 +161,22 @@ func TestCompactionAfterAFailedSpillEndsNoIdleWatch(t *testing.T) {
 	require.NoError(t, c.receiveAll())
 	require.Contains(t, c.watches, int64(0))
 	require.NoError(t, f.Store.WaitForReclamation(t.Context(), revision))
+}
+
+// The transport withholds memory from a stream without credit, which then has nothing queued.
+func TestRevisionIsSpilledWhileItsStreamWaitsForMemory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{MonitorInterval: 20 * time.Millisecond})
+	s, pool := f.startWatch(newPrefixRequest("key/", 0)).stream, f.hub.options.SendPool
+	f.Apply(newPut("key/1", drawValue(rand.New(rand.NewPCG(1, 0)), 900<<10)))
+	waitUntil(t, s.isSenderBlocked)
+	share, isReserved := pool.TryReserve(s.clientID, pool.GetLimitBytes()*3/4)
+	require.True(t, isReserved)
+	defer share.Release()
+	for s.getQueuedPieceCount() > 0 {
+		taken, err := s.takePiece()
+		require.NoError(t, err)
+		taken.release()
+	}
+	f.waitForSpills(1)
 }
