@@ -10,7 +10,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // compactOtherWrites moves the compaction revision past the position of every idle watch.
@@ -94,15 +93,25 @@ func (c *cluster) startWatchWithProxyOptions() clientv3.WatchChan {
 	return responses
 }
 
-// The member cannot distinguish this client from grpc-proxy, which would drop the denial.
 func TestForbiddenDirectWatchWithTheOptionsOfAProxyGetsItsDenial(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, `required revision has been compacted" does not contain`, func(t *testing.T) {
-		c := startCluster(t, 1)
-		responses := c.startWatchWithProxyOptions()
-		c.revokePrefix("/a/")
-		requireWatchError(t, responses, rpctypes.ErrPermissionDenied)
-	})
+	c := startCluster(t, 1)
+	responses := c.startWatchWithProxyOptions()
+	c.revokePrefix("/a/")
+	requireWatchError(t, responses, rpctypes.ErrPermissionDenied)
+}
+
+func TestForbiddenWatchBesideAnAllowedOneWithTheOptionsOfAProxyGetsItsDenial(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	alice := c.newClient(c.members[0], "alice")
+	var watches []clientv3.WatchChan
+	for _, prefix := range []string{"/a/", "/b/"} {
+		watches = append(watches, alice.Watch(c.ctx, prefix, clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithProgressNotify()))
+	}
+	c.revokePrefix("/a/")
+	requireWatchError(t, watches[0], rpctypes.ErrPermissionDenied)
+	c.requireNextEvent(watches[1], "/b/key")
 }
 
 func TestDirectWatchWithTheOptionsOfAProxyOutlivesItsToken(t *testing.T) {

@@ -30,3 +30,20 @@ func TestProxyDeliversTheCompactionRevision(t *testing.T) {
 	require.Len(t, response.Events, 1)
 	require.Equal(t, "second", string(response.Events[0].Kv.Value))
 }
+
+// The proxy sends the same request when it resumes an idle watch.
+func TestWatchOfAnUnchangedRangePassesACompactionBehindAProxy(t *testing.T) {
+	t.Parallel()
+	members := membertest.StartCluster(t, 1)
+	_, client := startProxy(t, members)
+	writer := members[0].NewClient()
+	var revisions []int64
+	for range 2 {
+		put, err := writer.Put(t.Context(), "other", "")
+		require.NoError(t, err)
+		revisions = append(revisions, put.Header.Revision)
+	}
+	_, err := writer.Compact(t.Context(), revisions[1], clientv3.WithCompactPhysical())
+	require.NoError(t, err)
+	requirePutEvent(t, members[0], client.Watch(t.Context(), "key", clientv3.WithPrefix(), clientv3.WithRev(revisions[0])))
+}

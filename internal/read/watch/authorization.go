@@ -57,7 +57,7 @@ func (s *Stream) authorizeCreate(request *pb.WatchCreateRequest, keys mvcc.KeyRa
 		return nil, "", nil
 	}
 	denial, err = s.authorizer.AuthorizeWatch(keys)
-	if denial == "" || s.isProxyRequest(request) && request.StartRevision != 0 && isCredentialDenial(denial) {
+	if denial == "" || s.mayDropDenial(s.isProxyRequest(request)) && request.StartRevision != 0 && isCredentialDenial(denial) {
 		return nil, denial, err
 	}
 	return &command{kind: commandRefuse, refusalReason: denial}, "", nil
@@ -69,7 +69,7 @@ func (s *Stream) createAuthorizedWatcher(c *command) *pb.WatchResponse {
 	if denial == "" && s.revocation != nil && s.authorizer != nil {
 		denial = s.authorizer.ReauthorizeWatch(c.keyRange)
 	}
-	if denial != "" && !c.watcher.isProxy {
+	if denial != "" && !s.mayDropDenial(c.watcher.isProxy) {
 		c.release()
 		return s.newRefusal(denial)
 	}
@@ -98,18 +98,14 @@ func (s *Stream) checkRevocation() {
 			s.revocation.forbiddenWatchers = append(s.revocation.forbiddenWatchers, forbiddenWatcher{w, denial})
 		}
 	}
-	if slices.ContainsFunc(s.revocation.forbiddenWatchers, s.needsEndOfStream) {
+	if s.hasForbiddenWatchers() && s.needsEndOfStream() {
 		s.End(errPermissionsChanged)
 	}
 }
 
-// needsEndOfStream reports whether the client would miss the cancellation of forbidden.
+// needsEndOfStream reports whether the client would miss the cancellation of a forbidden watcher.
 // clientv3 closes the channel without an error, and a caller of the gateway may wait for the end of the response.
-func (s *Stream) needsEndOfStream(forbidden forbiddenWatcher) bool {
-	if forbidden.isProxy {
-		// A direct client with the proxy's options resumes with a new token. The proxy has none, and authorizeCreate cancels its watch.
-		return s.clientKind == ClientV3 && isCredentialDenial(forbidden.denial)
-	}
+func (s *Stream) needsEndOfStream() bool {
 	return s.clientKind == ClientV3 || s.clientKind == NonGRPCClient && len(s.revocation.forbiddenWatchers) == len(s.watchers)
 }
 

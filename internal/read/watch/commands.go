@@ -136,7 +136,8 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 	if err != nil {
 		return nil, err
 	}
-	firstRevision, err := s.skipUnchangedHistory(keyRange, mvcc.Revision(request.StartRevision))
+	isProxy := s.isProxyRequest(request)
+	firstRevision, err := s.skipUnchangedHistory(keyRange, mvcc.Revision(request.StartRevision), isProxy)
 	if err != nil {
 		return nil, err
 	}
@@ -154,8 +155,7 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 		denial = s.countWatcher()
 	}
 	// grpc-proxy drops a refusal, so its watch is created and then canceled.
-	isProxy := s.isProxyRequest(request)
-	if denial != "" && !isProxy {
+	if denial != "" && !s.mayDropDenial(isProxy) {
 		reservation.Release()
 		return &command{kind: commandRefuse, refusalReason: denial}, nil
 	}

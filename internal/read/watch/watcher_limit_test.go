@@ -23,6 +23,19 @@ func (l *singleWatcherLimit) AddWatcher() error {
 
 func (l *singleWatcherLimit) RemoveWatcher() { l.watcherCount.Add(-1) }
 
+// kube-apiserver has the options of grpc-proxy.
+func TestDirectWatchWithTheOptionsOfAProxyIsRefusedAboveTheLimit(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Options{}).openStreamOf(Client{Kind: ClientV3})
+	s.server.SetWatcherLimit(new(singleWatcherLimit))
+	request := &pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true, ProgressNotify: true}
+	s.createWatch(request)
+	s.sendCreate(request)
+	response := s.requireResponse()
+	require.True(t, response.Created && response.Canceled, "response %v", response)
+	require.Equal(t, errTooManyWatchers.Error(), response.CancelReason)
+}
+
 func TestProxyWatchAboveTheLimitIsCanceledAsCompacted(t *testing.T) {
 	t.Parallel()
 	f, limit := newFixture(t, Options{}), new(singleWatcherLimit)
