@@ -7,5 +7,7 @@
 - **Failed attempt.** A header revision above all real ones. The other watch then got 5 of 5 events. But the proxy moved the cancelled watch to the running one, and its next event ended the `etcd3` process with an uncaught exception.
   Any lower revision, once the running watch has reached it, gives the original bug.
 - **Rejected.** Delaying the cancellation by 100 ms, as etcd does. That makes the silence rarer on a busy key only because the other watches then join in time to be cancelled as compacted, falsely.
+- **Rejected.** The high header only while the stream has no other watch of the range. By the proxy's source, nothing then joins or moves the ended watch. But the proxy forwards that header, and a client that
+  resumes after the highest header that it has seen would silently miss every later event. The header is the only field of the response that the proxy's merging reads.
 - **Open.** Only the proxy can fix it. `TestCompactedWatchDoesNotSilenceItsRangeBehindAProxy` shows it.
 - **Later.** A delayed cancellation removed Levee's part. [watch-eviction.md](../watch-eviction.md) has the counts.

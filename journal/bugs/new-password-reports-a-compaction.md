@@ -8,6 +8,6 @@
 
 **Fix.** A denial other than `PermissionDenied` ends a stream of clientv3. A direct client resumes with a new token. The proxy resumes with the old one, and only then gets the compaction.
 
-**Cost.** The proxy's clients learn of an invalid token one resumption later. After a real loss of permission, a direct client with these options still sees a compaction, and gets the denial when it lists again.
+**Cost.** The proxy's clients learn of an invalid token one resumption later. A real loss of permission was [fixed later](denial-reported-as-compaction.md).
 
-**Test.** `TestDirectWatchWithTheOptionsOfAProxyOutlivesItsToken`. `TestForbiddenDirectWatchWithTheOptionsOfAProxyGetsItsDenial` is expected to fail.
+**Test.** `TestDirectWatchWithTheOptionsOfAProxyOutlivesItsToken`.

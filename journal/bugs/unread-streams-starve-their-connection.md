@@ -10,6 +10,6 @@
 
 **Rejected.** Granting no piece to a stream without a window: the pieces that such streams already hold can fill the share.
 
-**Cost.** The reset streams end with `Unavailable`, and a watch among them gets no `last_delivered_revision`.
+**Cost.** The reset streams end with `Unavailable`, and a watch among them gets no `last_delivered_revision`. Watches [now avoid that](unread-watch-streams-are-reset.md).
 
 **Tests.** `TestUnreadStreamsDoNotStarveTheirConnection`, `TestStalledStreamsStayWhileNoneIsStarved`.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a watch is created and at once canceled as compacted, with the limit as the reason, like a forbidden one.
 
-**Cost.** Every watch with the proxy's options gets this error, also kube-apiserver's, which then lists again.
+**Cost.** Every watch with the proxy's options gets this error, unless it is [from clientv3](denial-reported-as-compaction.md), as kube-apiserver's are.
 
 **Test.** `TestProxyWatchAboveTheLimitIsCanceledAsCompacted` in `watch`.

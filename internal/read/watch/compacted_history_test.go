@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // isPrefixResumed reports whether clientv3's watch of name+"/" from startRevision gets a later event, and not a cancellation.
@@ -92,4 +94,21 @@ func TestRangeWatchDoesNotResumeAcrossUnknownHistory(t *testing.T) {
 			require.NotZero(t, s.requireResponse().CompactRevision)
 		})
 	}
+}
+
+// A new Hub knows nothing of the revisions that were compacted before it started.
+func TestIdleRangeWatchResumesOnARestartedMember(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "the watch resumed as compacted", func(t *testing.T) {
+		f := newFixture(t, Options{})
+		startRevision := f.Put("first", "")
+		f.CompactPhysically(f.Put("second", ""))
+		options := f.hub.options
+		options.Cache, options.Registerer = budget.NewFixedCache(8<<20), nil
+		f.hub.Close()
+		var err error
+		f.hub, err = NewHub(options)
+		require.NoError(t, err)
+		require.True(t, f.isPrefixResumed("idle", startRevision), "the watch resumed as compacted")
+	})
 }
