@@ -2,7 +2,7 @@
 
 **Found by** the measurement of [continuous backup](../continuous-backup.md#lag-and-cost).
 
-**How it showed.** Three members and their clients shared four cores, with 20,000 offered writes/s. After a pause of `levee backup` for 8 s, the archive's age rose by almost a second each second, past 56 s.
+**How it showed.** Three members and their clients shared four cores, with 20,000 offered writes/s. After a pause of `levee backup` for 8 s, the archive's age rose by almost a second each second, to 128 s.
 
 **Cause.** A watcher that is 5 s behind sends as bulk work, and from 20 s on it also loads as bulk work, behind other watchers' catch-up. That gets 6% of saturated CPUs, which is less than the writes produce.
 
