@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/auth"
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
 )
@@ -28,6 +29,12 @@ func (s *Server) handleFollowRequest(ctx context.Context, encoded *wrapperspb.By
 		return s.readAuthDump(ctx)
 	case request.Action == changes.ReadDiskSpace:
 		response := wrapperspb.Int64(s.GetDiskUsage().AvailableBytes)
+		return func() (proto.Message, error) { return response, nil }, nil
+	case request.Action == changes.ReadRequestLimit:
+		response := &wrapperspb.Int64Value{}
+		if s.Store.GetFormat() >= version.Format5 {
+			response.Value = int64(s.MaxRequestBytes)
+		}
 		return func() (proto.Message, error) { return response, nil }, nil
 	default:
 		result, err = s.Executor.ExecuteFollowRequest(ctx, request)

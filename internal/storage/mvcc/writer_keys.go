@@ -31,17 +31,21 @@ func (w *Writer) PutKeepingValue(key []byte, lease LeaseID) (previous Version, e
 	if err != nil {
 		return Version{}, err
 	}
-	event := storedEvent{Event: Event{Version: w.newVersion(key, latest, lease)}}
-	encoded := EncodeValue(nil, value)
-	event.Version.ValueSizeBytes = len(value)
+	return previous, w.putInlineValue(w.newVersion(key, latest, lease), EncodeValue(nil, value), len(value), latest)
+}
+
+// putInlineValue stores encoded, the result of EncodeValue for sizeBytes, in the index.
+func (w *Writer) putInlineValue(version Version, encoded []byte, sizeBytes int, latest *keyState) error {
+	event := storedEvent{Event: Event{Version: version}}
+	event.Version.ValueSizeBytes = sizeBytes
 	event.Version.address = valueAddress{encodedSizeBytes: uint32(len(encoded)), generation: w.engine.generation}
 	if err := w.addEvent(&event, latest); err != nil {
-		return Version{}, err
+		return err
 	}
 	if event.Version.hasInlineValue() {
 		w.batch.setSequenceRow(inlineRowTag, event.Version.Sequence, encoded)
 	}
-	return previous, w.flushFullBatch()
+	return w.flushFullBatch()
 }
 
 func (w *Writer) newVersion(key []byte, latest *keyState, lease LeaseID) Version {
@@ -76,11 +80,7 @@ func (w *Writer) putVersion(version Version, value ValueReference, latest *keySt
 // Sequences must ascend, and may have gaps. A deletion needs only Key and Sequence, and its key
 // need not be live. Commit ends a revision, so it must not be called between the events of one.
 func (w *Writer) Import(version Version, value ValueReference, isDelete bool) error {
-	if version.Sequence.Compare(w.getNextSequence()) < 0 {
-		return fmt.Errorf("import key %q: sequence %s is before the next sequence %s", version.Key, version.Sequence, w.getNextSequence())
-	}
-	w.state.revision, w.nextSubRevision = version.Sequence.Revision-1, version.Sequence.SubRevision
-	latest, err := w.getLatest(version.Key)
+	latest, err := w.beginImport(version)
 	if err != nil {
 		return err
 	}
@@ -88,6 +88,28 @@ func (w *Writer) Import(version Version, value ValueReference, isDelete bool) er
 		return w.deleteVersion(version.Key, latest)
 	}
 	return w.putVersion(version, value, latest)
+}
+
+// ImportInline is Import of a Put whose value is in no log entry. encoded is the result of EncodeValue for sizeBytes.
+func (w *Writer) ImportInline(version Version, encoded []byte, sizeBytes int) error {
+	latest, err := w.beginImport(version)
+	if err != nil {
+		return err
+	}
+	if err := w.engine.checkAppliedKey(len(version.Key)); err != nil {
+		return w.recordError(err)
+	}
+	w.hashChange(changeValue, nil, uint64(GetEncodedValueChecksum(encoded)))
+	return w.putInlineValue(version, encoded, sizeBytes, latest)
+}
+
+// beginImport makes the sequence of version the next one, and returns the state of its key.
+func (w *Writer) beginImport(version Version) (*keyState, error) {
+	if version.Sequence.Compare(w.getNextSequence()) < 0 {
+		return nil, fmt.Errorf("import key %q: sequence %s is before the next sequence %s", version.Key, version.Sequence, w.getNextSequence())
+	}
+	w.state.revision, w.nextSubRevision = version.Sequence.Revision-1, version.Sequence.SubRevision
+	return w.getLatest(version.Key)
 }
 
 // SetRevisions ends the open revision, then raises the current and the compaction revision without

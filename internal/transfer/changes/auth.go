@@ -16,6 +16,19 @@ func NewAuthChange(dump auth.Dump) (Change, error) {
 	return Change{Kind: SetAuth, Value: encoded}, err
 }
 
+// GetStagedAuthBytes returns the Version of b's only change, if that is a SetAuth which takes staged parts.
+func (b Batch) GetStagedAuthBytes() (sizeBytes int64, isStagedAuth bool) {
+	if len(b) == 0 || Kind(b[0]) != SetAuth {
+		return 0, false
+	}
+	changeCount := 0
+	err := b.Visit(func(change Change, _ int) error {
+		sizeBytes, changeCount = change.Version, changeCount+1
+		return nil
+	})
+	return sizeBytes, err == nil && changeCount == 1 && sizeBytes > 0
+}
+
 // DecodeAuth returns the content of a SetAuth change.
 func (c *Change) DecodeAuth() (dump auth.Dump, _ error) {
 	if err := json.Unmarshal(c.Value, &dump); err != nil {

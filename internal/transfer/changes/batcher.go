@@ -2,6 +2,7 @@ package changes
 
 import (
 	"context"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -21,6 +22,8 @@ const (
 type Batcher struct {
 	// SendBatch receives each batch in order. It must not keep the batch.
 	SendBatch func(context.Context, Batch) error
+	// RequestLimitBytes is the result of ReadRequestLimit. Unless it is zero, what a revision's Puts or a SetAuth have beyond it is staged.
+	RequestLimitBytes int
 
 	batch       Batch
 	changeCount int
@@ -33,7 +36,28 @@ type Batcher struct {
 
 // AddChange adds a change that is no event. It takes effect before the open revision.
 func (b *Batcher) AddChange(ctx context.Context, change Change) error {
+	if change.Kind == SetAuth && b.exceedsRequestLimit(len(change.Value)) {
+		return b.sendAuthInParts(ctx, change.Value)
+	}
 	return b.addEncoded(ctx, Batch(nil).Append(change), 1)
+}
+
+func (b *Batcher) exceedsRequestLimit(sizeBytes int) bool {
+	return b.RequestLimitBytes > 0 && sizeBytes > b.RequestLimitBytes
+}
+
+func (b *Batcher) sendAuthInParts(ctx context.Context, dump []byte) error {
+	var offset int64
+	for part := range slices.Chunk(dump, min(b.RequestLimitBytes, maxBatchBytes)) {
+		if err := b.AddChange(ctx, Change{Kind: StageAuth, Version: offset, Value: part}); err != nil {
+			return err
+		}
+		offset += int64(len(part))
+	}
+	if err := b.Flush(ctx); err != nil {
+		return err
+	}
+	return b.SendBatch(ctx, Batch(nil).Append(Change{Kind: SetAuth, Version: offset}))
 }
 
 // AddEvent adds an event at keyValue.ModRevision, and ends any earlier revision.
@@ -48,10 +72,16 @@ func (b *Batcher) AddEvent(ctx context.Context, keyValue *mvccpb.KeyValue, isDel
 		if err := b.endDeletedKeys(ctx); err != nil {
 			return err
 		}
-		b.addOpenEvent(Change{
-			Kind: Put, Key: keyValue.Key, Value: keyValue.Value,
+		put := Change{
+			Kind: Put, Revision: b.openRevision, Key: keyValue.Key, Value: keyValue.Value,
 			CreateRevision: mvcc.Revision(keyValue.CreateRevision), Version: keyValue.Version, Lease: mvcc.LeaseID(keyValue.Lease),
-		})
+		}
+		if len(b.openEvents) > 0 && b.exceedsRequestLimit(len(b.openEvents)+len(put.Key)+len(put.Value)) {
+			b.addOpenEvent(Change{Kind: DeleteStagedKeys})
+			put.Kind = StagePut
+			return b.AddChange(ctx, put)
+		}
+		b.addOpenEvent(put)
 		return nil
 	}
 	if b.openDeletedKeys = b.openDeletedKeys.Append(keyValue.Key); len(b.openDeletedKeys) < stagedKeyListBytes {

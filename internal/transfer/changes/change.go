@@ -26,7 +26,7 @@ const (
 	Delete Kind = 2
 	// StageKeys queues Key, which is a KeyList. A revision can thus delete more keys than one batch holds.
 	StageKeys Kind = 3
-	// DeleteStagedKeys deletes the keys of the oldest queued KeyList at Revision.
+	// DeleteStagedKeys applies the oldest queued element at Revision: it deletes the keys of a KeyList, or writes a StagePut.
 	DeleteStagedKeys Kind = 4
 	// SkipRevisions raises the revision to Revision, across an mvcc.RevisionGap.
 	SkipRevisions Kind = 5
@@ -40,12 +40,17 @@ const (
 	BeginSnapshot Kind = 9
 	// EndSnapshot marks the store as complete at Revision, and compacts the incomplete history.
 	EndSnapshot Kind = 10
-	// SetAuth replaces the users and roles by those in Value.
+	// SetAuth replaces the users and roles by those in Value. One whose Version is above zero is alone in its batch,
+	// and takes that many bytes of StageAuth instead.
 	SetAuth Kind = 11
 	// SetTenants replaces the tenants by those in Value.
 	SetTenants Kind = 12
 	// SetSourceHistory records that the data belongs to the source's history with the ID in Version. It needs format version 5.
 	SetSourceHistory Kind = 13
+	// StagePut queues a Put behind the queued KeyLists. A revision can thus write more than one batch holds. It needs format version 5.
+	StagePut Kind = 14
+	// StageAuth stores Value as the part of a later SetAuth's value that starts at the offset in Version. It needs format version 5.
+	StageAuth Kind = 15
 )
 
 // ErrMalformed reports data that does not follow the format.
@@ -149,7 +154,10 @@ type Summary struct {
 	HasDelete     bool
 	// AuthSizeBytes is the memory of the users and roles that the batch sets.
 	AuthSizeBytes int64
-	NeedsFormat5  bool
+	// StagedAuthBytes is the highest end of a StageAuth's part, and TakesStagedAuth means that the batch is a SetAuth of such parts.
+	StagedAuthBytes int64
+	TakesStagedAuth bool
+	NeedsFormat5    bool
 }
 
 // Compress checks the fields of each change, and returns b with the values as mvcc.EncodeValue stores them.
@@ -160,7 +168,8 @@ func (b Batch) Compress() (compressed Batch, summary Summary, err error) {
 		switch {
 		case !change.hasValidFields():
 			return ErrMalformed
-		case change.Kind == Put:
+		case change.Kind == Put || change.Kind == StagePut:
+			summary.NeedsFormat5 = summary.NeedsFormat5 || change.Kind == StagePut
 			encoded = mvcc.EncodeValue(encoded[:0], change.Value)
 			change.Value, change.ValueSizeBytes = encoded, int64(len(change.Value))
 			summary.LargestPutKeyBytes = max(summary.LargestPutKeyBytes, len(change.Key))
@@ -171,6 +180,13 @@ func (b Batch) Compress() (compressed Batch, summary Summary, err error) {
 			summary.LeaseExistence[change.Lease] = change.Kind == SetLease
 		case change.Kind == SetSourceHistory:
 			summary.NeedsFormat5 = true
+		case change.Kind == StageAuth:
+			summary.NeedsFormat5, summary.StagedAuthBytes = true, max(summary.StagedAuthBytes, change.Version+int64(len(change.Value)))
+		case change.Kind == SetAuth && change.Version > 0:
+			if _, isAlone := b.GetStagedAuthBytes(); !isAlone {
+				return ErrMalformed
+			}
+			summary.NeedsFormat5, summary.TakesStagedAuth = true, true
 		case change.Kind == SetAuth:
 			dump, err := change.DecodeAuth()
 			if err != nil {
@@ -191,7 +207,7 @@ func (c *Change) hasValidFields() bool {
 		return false
 	}
 	switch c.Kind {
-	case Put:
+	case Put, StagePut:
 		return len(c.Key) > 0 && c.Version > 0 && c.CreateRevision > 0 && c.CreateRevision <= c.Revision
 	case Delete:
 		return len(c.Key) > 0
@@ -203,6 +219,8 @@ func (c *Change) hasValidFields() bool {
 		return sizeBytes > 0 && sizeBytes == len(c.Key)
 	case SetLease:
 		return c.Lease != mvcc.NoLease && c.TTLSeconds >= 0 && c.TTLSeconds <= maxTTLSeconds
+	case StageAuth:
+		return len(c.Value) > 0 && c.Version >= 0 && c.Version <= math.MaxInt32
 	case SetTenants:
 		_, err := tenant.DecodeSettingsList(c.Value)
 		return err == nil

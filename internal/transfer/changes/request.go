@@ -40,6 +40,8 @@ const (
 	AbortCutover Action = 8
 	// ReadDiskSpace has no effect. Its result is the bytes that Puts may take on the member's disk, in a google.protobuf.Int64Value.
 	ReadDiskSpace Action = 9
+	// ReadRequestLimit is like ReadDiskSpace, for the member's --max-request-bytes. The result is zero until StagePut and StageAuth are allowed.
+	ReadRequestLimit Action = 10
 )
 
 // NeedsFormat5 reports whether members of release 0.4.0 cannot decode a.
@@ -70,7 +72,7 @@ func (r Request) AppendTo(buffer []byte) []byte {
 // DecodeRequest is the inverse of Request.AppendTo. The result's Batch is a suffix of encoded.
 func DecodeRequest(encoded []byte) (request Request, _ error) {
 	sizeBytes, err := binary.Decode(encoded, binary.BigEndian, &request.Header)
-	if err != nil || request.Action > ReadDiskSpace {
+	if err != nil || request.Action > ReadRequestLimit {
 		return Request{}, fmt.Errorf("%w: the request has %d bytes and action %d", ErrMalformed, len(encoded), request.Action)
 	}
 	request.Batch = encoded[sizeBytes:]
@@ -107,7 +109,7 @@ type Status struct {
 	BatchCount, RenewalCount uint64
 	// Revision is the last one that the cluster has copied. FirstCompleteRevision is the highest of any BeginSnapshot.
 	Revision, FirstCompleteRevision mvcc.Revision
-	// The queued KeyLists have the indexes in [StagedStart, StagedEnd).
+	// The queued KeyLists and Puts have the indexes in [StagedStart, StagedEnd).
 	StagedStart, StagedEnd uint64
 	// SourceHistoryID is that of the last SetSourceHistory.
 	SourceHistoryID uint64
@@ -167,7 +169,7 @@ func (s *Status) addChange(change Change, isRevisionOpen bool) (isValid bool) {
 	case SetSourceHistory:
 		s.SourceHistoryID = uint64(change.Version)
 		return true
-	case StageKeys:
+	case StageKeys, StagePut:
 		s.StagedEnd++
 		return true
 	default:

@@ -156,6 +156,9 @@ func (m *migration) replaceSession(ctx context.Context, previous changes.Status,
 // runCopier calls run while it renews the session of status.
 func (m *migration) runCopier(ctx context.Context, status changes.Status, run func(context.Context, *copier) error) (err error) {
 	c := newCopier(m, status)
+	if c.batcher.RequestLimitBytes, err = m.target.readRequestLimit(ctx); err != nil {
+		return err
+	}
 	if c.directory, err = c.createSessionDirectory(status.Session); err != nil {
 		return fmt.Errorf("--work-dir: %w", err)
 	}

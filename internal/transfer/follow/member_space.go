@@ -102,6 +102,17 @@ func (c *connection) readMemberSpace(ctx context.Context, member *grpc.ClientCon
 	return memberSpace{endpoint: c.Endpoints[index], usage: usage, availableBytes: availableBytes}, err
 }
 
+// readRequestLimit returns the value for changes.Batcher.RequestLimitBytes.
+func (c *connection) readRequestLimit(ctx context.Context) (int, error) {
+	return callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) (int, error) {
+		limitBytes, err := readMemberLimit(ctx, member, changes.ReadRequestLimit)
+		if status.Code(err) == codes.InvalidArgument {
+			return 0, nil
+		}
+		return int(limitBytes), err
+	})
+}
+
 // readMemberLimit sends an action whose result is a size. A member of release 0.4.0 refuses it with InvalidArgument.
 func readMemberLimit(ctx context.Context, member *grpc.ClientConn, action changes.Action) (sizeBytes int64, _ error) {
 	request, response := changes.Request{Header: changes.Header{Action: action}}, &wrapperspb.Int64Value{}

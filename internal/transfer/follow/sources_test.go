@@ -136,16 +136,76 @@ func TestCutoverNeedsOnlyTheNewPassword(t *testing.T) {
 
 func TestStandbyCopiesARevisionAboveTheRequestLimit(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "bytes of changes after revision", func(t *testing.T) {
-		p := startClusterPair(t, "--max-request-bytes=200000")
-		putRandomValues(t, p.sourceClient, "", 9, 1)
+	p := startClusterPair(t, "--max-request-bytes=200000")
+	putRandomValues(t, p.sourceClient, "", 9, 1)
+	rewriteValues := func() int64 {
 		var operations []clientv3.Op
 		for _, key := range strings.Split("012345678", "") {
-			operations = append(operations, clientv3.OpPut(key, "", clientv3.WithIgnoreValue()))
+			operations = append(operations, clientv3.OpPut(key, "", clientv3.WithIgnoreValue()), clientv3.OpDelete("deleted/"+key), clientv3.OpPut("empty/"+key, ""))
+			putKey(t, p.sourceClient, "deleted/"+key)
 		}
-		require.NoError(t, getError(p.sourceClient.Txn(t.Context()).Then(operations...).Commit()))
-		require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
-	})
+		response, err := p.sourceClient.Txn(t.Context()).Then(operations...).Commit()
+		require.NoError(t, err)
+		return response.Header.Revision
+	}
+	// The first revision is in the snapshot, without the earlier versions of its values. The second is an event.
+	p.compactSource(rewriteValues())
+	p.followUntil("following the source")
+	last := rewriteValues()
+	require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
+	expected := describeKeys(t, p.sourceClient, last)
+	require.Equal(t, expected, describeKeys(t, p.targetClient, last))
+
+	// The values outlast the versions that stored them.
+	response, err := p.targetClient.Put(t.Context(), "8", "", clientv3.WithIgnoreValue(), clientv3.WithPrevKV())
+	require.NoError(t, err)
+	require.NoError(t, getError(p.targetClient.Compact(t.Context(), response.Header.Revision, clientv3.WithCompactPhysical())))
+	restartMember(p.target)
+	p.target.WaitUntilReady()
+	actual, err := p.targetClient.Get(t.Context(), "8")
+	require.NoError(t, err)
+	require.Len(t, actual.Kvs[0].Value, 100_000)
+	require.Equal(t, response.PrevKv.Value, actual.Kvs[0].Value)
+	require.Equal(t, expected[:8], describeKeys(t, p.targetClient, 0)[:8])
+}
+
+func TestPromotionDropsTheStagedPartOfARevision(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	last := putKey(t, p.sourceClient, "key")
+	p.followUntil("following the source")
+	next := p.readTargetStatus().Revision + 1
+	p.appendTargetBatch(changes.Batch(nil).Append(changes.Change{Kind: changes.StagePut, Revision: next, CreateRevision: next, Version: 1, Key: []byte("staged")}))
+	expected := describeKeys(t, p.sourceClient, last)
+	require.Equal(t, expected, describeKeys(t, p.targetClient, 0))
+	p.promoteTarget()
+	require.Equal(t, expected, describeKeys(t, p.targetClient, 0))
+	status := p.readTargetStatus()
+	require.Equal(t, status.StagedEnd, status.StagedStart)
+}
+
+func TestStandbyCopiesRolesAboveTheRequestLimit(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t, "--max-request-bytes=20000")
+	require.NoError(t, getError(p.sourceClient.RoleAdd(t.Context(), "role")))
+	for index := range 10 {
+		require.NoError(t, getError(p.sourceClient.RoleGrantPermission(t.Context(), "role", fmt.Sprintf("%08000d", index), "", clientv3.PermissionType(clientv3.PermRead))))
+	}
+	p.followUntil("following the source")
+
+	// Parts that are no dump are rejected, and the next session drops them.
+	p.appendTargetBatch(changes.Batch(nil).Append(changes.Change{Kind: changes.StageAuth, Value: []byte("{")}))
+	status := p.readTargetStatus()
+	request := changes.Request{Header: changes.Header{Action: changes.AppendBatch, Session: status.Session, BatchIndex: status.BatchCount}}
+	request.Batch = request.Batch.Append(changes.Change{Kind: changes.SetAuth, Version: 1})
+	require.ErrorContains(t, getError(sendRequest(t, p.targetClient, request)), "malformed")
+
+	require.NoError(t, getError(p.sourceClient.RoleAdd(t.Context(), "later")))
+	require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
+	role, err := p.targetClient.RoleGet(t.Context(), "role")
+	require.NoError(t, err)
+	require.Len(t, role.Perm, 10)
+	require.NoError(t, getError(p.targetClient.RoleGet(t.Context(), "later")))
 }
 
 // pausableReader discards what it reads while isPaused.

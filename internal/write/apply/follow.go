@@ -17,7 +17,7 @@ import (
 // commandFollow holds a changes.Request with a compressed batch.
 const commandFollow commandKind = 10
 
-// tableFollow holds the changes.Status under followStatusKey, and each staged changes.KeyList under its index.
+// tableFollow holds the changes.Status under followStatusKey, each staged changes.KeyList or Put under its index, and each changes.StageAuth under its offset.
 const (
 	tableFollow     mvcc.Table = 7
 	followStatusKey            = "status"
@@ -140,6 +140,7 @@ func (a *Applier) deleteStagedKeyLists(writer *mvcc.Writer) {
 	for s := &a.followStatus; s.StagedStart < s.StagedEnd; s.StagedStart++ {
 		writer.DeleteRecord(tableFollow, encodeStagedKey(s.StagedStart))
 	}
+	deleteAuthParts(writer)
 }
 
 // clearFollowStatus makes a restored cluster independent of the source that its backup followed.

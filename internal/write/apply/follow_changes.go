@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
 	"levee.example/levee/internal/transfer/changes"
@@ -12,6 +13,11 @@ import (
 
 // applyBatch applies all of batch, which starts at position in the log, or returns a rejection.
 func (a *Applier) applyBatch(writer *mvcc.Writer, batch changes.Batch, position raftlog.Position) (rejection, err error) {
+	if writer.GetFormat() >= version.Format5 {
+		if batch, rejection, err = ResolveStagedAuth(writer, batch); rejection != nil || err != nil {
+			return rejection, err
+		}
+	}
 	next, rejection := a.followStatus.Advance(batch)
 	if rejection != nil {
 		return rejection, nil
@@ -57,7 +63,11 @@ func (a *Applier) applyEventChange(writer *mvcc.Writer, change changes.Change, v
 				return err
 			}
 		}
-		return nil
+		return visitStagedPut(keys, func(put changes.Change) error {
+			version := newVersion(put.Key)
+			version.CreateRevision, version.VersionNumber, version.Lease = min(put.CreateRevision, change.Revision), put.Version, put.Lease
+			return writer.ImportInline(version, put.Value, int(put.ValueSizeBytes))
+		})
 	}
 }
 
@@ -68,6 +78,13 @@ func (a *Applier) applyStateChange(writer *mvcc.Writer, change changes.Change) e
 	case changes.StageKeys:
 		writer.SetRecord(tableFollow, encodeStagedKey(status.StagedEnd), change.Key)
 		status.StagedEnd++
+		return nil
+	case changes.StagePut:
+		writer.SetRecord(tableFollow, encodeStagedKey(status.StagedEnd), encodeStagedPut(change))
+		status.StagedEnd++
+		return nil
+	case changes.StageAuth:
+		writer.SetRecord(tableFollow, encodeAuthPartKey(change.Version), change.Value)
 		return nil
 	case changes.SkipRevisions:
 		return errors.Join(writer.AddRevisionGap(change.Revision), writer.CrossRevisionGap())
@@ -85,6 +102,7 @@ func (a *Applier) applyStateChange(writer *mvcc.Writer, change changes.Change) e
 	case changes.SetSourceHistory:
 		return nil // It changes only the status.
 	case changes.SetAuth:
+		deleteAuthParts(writer)
 		dump, err := change.DecodeAuth()
 		if err == nil {
 			a.storeAuthState(writer, a.GetAuthState().Replace(dump))
@@ -108,7 +126,7 @@ func (a *Applier) applyLeaseChange(writer *mvcc.Writer, change changes.Change) e
 	return a.addLease(writer, lease.Record{Grant: lease.Grant{ID: change.Lease}, TTLSeconds: change.TTLSeconds})
 }
 
-// MeasureBatchDeletion bounds the disk space of the keys that batch stages or deletes, as if each had a lease.
+// MeasureBatchDeletion bounds the disk space of the keys that batch stages or deletes, as if each had a lease, and of the staged Puts that it writes.
 func MeasureBatchDeletion(store *mvcc.Store, batch changes.Batch) (sizes mvcc.DeletionSizes, err error) {
 	const anyLease mvcc.LeaseID = 1
 	addKeys := func(keys changes.KeyList) {
@@ -124,8 +142,13 @@ func MeasureBatchDeletion(store *mvcc.Store, batch changes.Batch) (sizes mvcc.De
 	})
 	if err == nil && deletesStagedKeys {
 		err = store.VisitRecords(tableFollow, func(key, value []byte) bool {
-			if string(key) != followStatusKey {
+			if len(key) == len(encodeStagedKey(0)) {
 				addKeys(value)
+				// A record that does not decode fails in apply.
+				_ = visitStagedPut(value, func(put changes.Change) error {
+					sizes.UnleasedBytes += int64(len(put.Value)) + mvcc.GetDeletionSizeBytes(put.Key, anyLease)
+					return nil
+				})
 			}
 			return true
 		})

@@ -18,6 +18,9 @@ import (
 	"levee.example/levee/internal/write/lease"
 )
 
+// authDumpExpansionFactor bounds the ratio of the JSON of users and roles to their memory.
+const authDumpExpansionFactor = 2
+
 // GetFollowStatus returns the cluster's relation to its source, as this member has applied it.
 func (e *Executor) GetFollowStatus() changes.Status { return e.applier.GetFollowStatus() }
 
@@ -48,6 +51,9 @@ func (e *Executor) ExecuteFollowRequest(ctx context.Context, request changes.Req
 		return changes.Status{}, status.Errorf(codes.FailedPrecondition, "levee: the cluster has format version %d, and needs %d to follow another", format, version.Format4)
 	}
 	compressed, summary, err := request.Batch.Compress()
+	if err == nil && summary.TakesStagedAuth {
+		summary.AuthSizeBytes, err = e.measureStagedAuth(ctx, compressed)
+	}
 	if err == nil {
 		err = e.admitBatch(ctx, summary, len(compressed))
 	}
@@ -59,6 +65,19 @@ func (e *Executor) ExecuteFollowRequest(ctx context.Context, request changes.Req
 	}
 	request.Batch, request.ClockRevision = compressed, mvcc.Revision(time.Now().UnixMicro())
 	return e.proposeFollowRequest(ctx, request, summary)
+}
+
+// measureStagedAuth returns zero if the parts are no dump. Apply then rejects batch, or ignores it as a repetition.
+func (e *Executor) measureStagedAuth(ctx context.Context, batch changes.Batch) (authSizeBytes int64, _ error) {
+	if err := e.node.WaitLinearizable(ctx); err != nil {
+		return 0, err
+	}
+	batch, rejection, err := apply.ResolveStagedAuth(e.store, batch)
+	if rejection != nil || err != nil {
+		return 0, err
+	}
+	_, summary, err := batch.Compress()
+	return summary.AuthSizeBytes, err
 }
 
 func (e *Executor) proposeFollowRequest(ctx context.Context, request changes.Request, summary changes.Summary) (result changes.Status, err error) {
@@ -98,8 +117,8 @@ func (e *Executor) admitBatch(ctx context.Context, summary changes.Summary, size
 	if addedLeaseCount > 0 && int64(leaseCount) > maxLeaseCount {
 		return fmt.Errorf("%w: the smallest --memory-budget of a member allows %d, and the source needs up to %d", lease.ErrTooManyLeases, maxLeaseCount, leaseCount)
 	}
-	if maxBytes := budget.GetAuthStateBytes(budgetBytes); summary.AuthSizeBytes > maxBytes {
-		return status.Errorf(codes.ResourceExhausted, "levee: the source's users and roles need %d bytes, and the smallest --memory-budget of a member allows %d", summary.AuthSizeBytes, maxBytes)
+	if maxBytes, neededBytes := budget.GetAuthStateBytes(budgetBytes), max(summary.AuthSizeBytes, summary.StagedAuthBytes/authDumpExpansionFactor); neededBytes > maxBytes {
+		return status.Errorf(codes.ResourceExhausted, "levee: the source's users and roles need %d bytes, and the smallest --memory-budget of a member allows %d", neededBytes, maxBytes)
 	}
 	if summary.LargestPutKeyBytes == 0 {
 		return nil
