@@ -115,15 +115,17 @@ type Status struct {
 	SourceHistoryID uint64
 	// CompleteMicroseconds is a Unix time, by the clock of `levee migrate`. Revision includes every write that the source has acknowledged before it.
 	CompleteMicroseconds uint64
+	// ReloadBaseRevision is zero, or the Revision at which the current phase Loading has followed the phase Streaming.
+	ReloadBaseRevision mvcc.Revision
 }
 
-// format5FieldsSizeBytes is the size of the last two fields. The encoding omits them while both are zero, as they are before format version 5.
-const format5FieldsSizeBytes = 16
+// format5FieldsSizeBytes is the size of the last three fields. The encoding omits them while all are zero, as they are before format version 5.
+const format5FieldsSizeBytes = 24
 
 // Encode returns the stored and transmitted form of s.
 func (s Status) Encode() []byte {
 	encoded := appendFixed(nil, s)
-	if s.SourceHistoryID == 0 && s.CompleteMicroseconds == 0 {
+	if s.SourceHistoryID == 0 && s.CompleteMicroseconds == 0 && s.ReloadBaseRevision == 0 {
 		return encoded[:len(encoded)-format5FieldsSizeBytes]
 	}
 	return encoded
@@ -162,8 +164,11 @@ func (s *Status) addChange(change Change, isRevisionOpen bool) (isValid bool) {
 	case SkipRevisions:
 		isValid = change.Revision > s.Revision
 	case EndSnapshot:
-		s.Phase, isValid = Streaming, change.Revision >= max(s.Revision, s.FirstCompleteRevision)
+		s.Phase, s.ReloadBaseRevision, isValid = Streaming, 0, change.Revision >= max(s.Revision, s.FirstCompleteRevision)
 	case BeginSnapshot:
+		if s.Phase == Streaming {
+			s.ReloadBaseRevision = s.Revision
+		}
 		s.Phase, s.FirstCompleteRevision = Loading, max(s.FirstCompleteRevision, change.Revision)
 		return true
 	case SetSourceHistory:

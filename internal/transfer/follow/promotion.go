@@ -38,6 +38,9 @@ func ForcePromotion(ctx context.Context, cluster Cluster, output io.Writer) (las
 		return 0, err
 	case status.Phase == changes.Independent:
 		return 0, errors.New("the cluster follows no other cluster")
+	case status.ReloadBaseRevision > 0:
+		return 0, fmt.Errorf("the cluster cannot serve, because it has only a part of its source's snapshot; `levee migrate` with the same --work-dir loads the rest, "+
+			"also without the source; if that directory is lost, `levee migrate promote --discard-reload` returns to revision %d", status.ReloadBaseRevision)
 	case status.Phase == changes.Loading:
 		return 0, errors.New("the cluster cannot serve, because it has only a part of its source's snapshot; " +
 			"unless that is its first, `levee migrate` with the same --work-dir loads the rest, also without the source")

@@ -46,7 +46,7 @@ func (c *copier) reloadSnapshot(ctx context.Context, file snapshotFile) error {
 	if err != nil {
 		return err
 	}
-	fitsBesideOldKeys, err := c.checkReloadSpace(ctx, file, members)
+	fitsBesideOldKeys, freeBytes, err := c.checkReloadSpace(ctx, file, members)
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,8 @@ func (c *copier) reloadSnapshot(ctx context.Context, file snapshotFile) error {
 	if err := c.sendReloadDeletions(ctx, deletions); err != nil {
 		return err
 	}
-	if !fitsBesideOldKeys || deletionBytes > 0 {
+	// A compaction makes DiscardReload impossible.
+	if !fitsBesideOldKeys || deletionBytes > freeBytes/4 {
 		c.maxReloadCompaction = baseRevision
 	}
 	err = c.sendSnapshotEvents(ctx, file.File, loadedRevision)
@@ -94,13 +95,14 @@ func (c *copier) sendReloadDeletions(ctx context.Context, deletions *spool) erro
 	return nil
 }
 
-// checkReloadSpace returns an error if one of members has no room for the contents of file. Otherwise it reports whether they also fit beside the target's.
-func (c *copier) checkReloadSpace(ctx context.Context, file snapshotFile, members []memberSpace) (fitsBesideOldKeys bool, _ error) {
+// checkReloadSpace returns an error if one of members has no room for the contents of file. Otherwise it reports whether they also fit beside the target's,
+// and the least space that a member's quota has left.
+func (c *copier) checkReloadSpace(ctx context.Context, file snapshotFile, members []memberSpace) (fitsBesideOldKeys bool, freeBytes int64, _ error) {
 	alarms, err := callUnary(ctx, c.target, func(ctx context.Context, member *grpc.ClientConn) (*pb.AlarmResponse, error) {
 		return pb.NewMaintenanceClient(member).Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
 	})
 	if err != nil {
-		return false, err
+		return false, 0, err
 	}
 	quotaBytes, freeBytes := int64(math.MaxInt64), int64(math.MaxInt64)
 	for _, member := range members {
@@ -108,14 +110,14 @@ func (c *copier) checkReloadSpace(ctx context.Context, file snapshotFile, member
 	}
 	hasAlarm := slices.ContainsFunc(alarms.Alarms, func(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_NOSPACE })
 	if hasAlarm && c.status.Phase != changes.Loading {
-		return false, errors.New("database space exceeded: the target has a NOSPACE alarm; give it more space, and run `etcdctl alarm disarm`")
+		return false, 0, errors.New("database space exceeded: the target has a NOSPACE alarm; give it more space, and run `etcdctl alarm disarm`")
 	} else if hasAlarm {
 		// The tombstones of the interrupted reload may have raised it, so this one must compact them and disarm it.
 		freeBytes = -1
 	}
 	// The file is larger than what a quota counts for its contents.
 	if info, err := os.Stat(file.path); err != nil || info.Size() <= freeBytes {
-		return true, err
+		return true, freeBytes, err
 	}
 	var (
 		totalBytes, addedBytes int64
@@ -134,7 +136,7 @@ func (c *copier) checkReloadSpace(ctx context.Context, file snapshotFile, member
 			humanize.IBytes(uint64(totalBytes)), humanize.IBytes(uint64(quotaBytes)), c.lastRevision)
 	}
 	// The other half is for the deletions, and for the batches in flight.
-	return 2*addedBytes <= freeBytes, err
+	return 2*addedBytes <= freeBytes, freeBytes, err
 }
 
 // keepSnapshot moves the file at path to getReloadPath, durably.

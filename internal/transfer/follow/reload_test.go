@@ -5,15 +5,19 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
@@ -280,14 +284,61 @@ func TestReloadNeedsTheSpaceOfAMajorityOfTheTarget(t *testing.T) {
 	p.followUntil("following the source")
 }
 
+// loseSourceAndWorkDirectoryInReload ends a reload before its last batch. The source must have added at least 2 MB.
+func (p *clusterPair) loseSourceAndWorkDirectoryInReload() {
+	// The command reports its progress at most once in 2 s.
+	p.options = p.getOptionsWithHook("loading the snapshot", func() { time.Sleep(2 * time.Second) })
+	p.followUntil("loaded .* up to revision|following the source")
+	require.Equal(p.t, changes.Loading, p.readTargetStatus().Phase)
+	p.source.Stop()
+	require.NoError(p.t, os.RemoveAll(p.options.WorkDirectory))
+}
+
 func TestStandbyIsPromotedAfterLosingItsSourceAndItsWorkDirectoryInAReload(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "only a part of its source's snapshot", func(t *testing.T) {
-		p := startClusterPair(t)
-		putKey(t, p.sourceClient, "key")
+	p := startClusterPair(t)
+	grant, err := p.sourceClient.Grant(t.Context(), 600)
+	require.NoError(t, err)
+	require.NoError(t, getError(p.sourceClient.Put(t.Context(), "deleted", "value", clientv3.WithLease(grant.ID))))
+	putRandomValues(t, p.sourceClient, "replaced/", 2, 1)
+	base := putRandomValues(t, p.sourceClient, "kept/", 25, 2)
+	p.followUntil("following the source")
+	expected, err := p.sourceClient.Get(t.Context(), "", clientv3.WithPrefix())
+	require.NoError(t, err)
+	require.NoError(t, getError(p.sourceClient.Revoke(t.Context(), grant.ID)))
+	putRandomValues(t, p.sourceClient, "replaced/", 2, 3)
+	last := putRandomValues(t, p.sourceClient, "added/", 20, 4)
+	p.compactSource(last)
+	p.loseSourceAndWorkDirectoryInReload()
+	require.Greater(t, p.readTargetStatus().Revision, mvcc.Revision(base+3))
+
+	require.ErrorContains(t, getError(follow.ForcePromotion(t.Context(), p.options.Target, t.Output())), "--discard-reload")
+	revision, err := follow.DiscardReload(t.Context(), p.options.Target, t.Output())
+	require.NoError(t, err)
+	require.EqualValues(t, base, revision)
+	actual, err := p.targetClient.Get(t.Context(), "", clientv3.WithPrefix())
+	require.NoError(t, err)
+	require.Len(t, actual.Kvs, len(expected.Kvs))
+	for index, keyValue := range actual.Kvs {
+		if !strings.HasPrefix(string(keyValue.Key), "kept/") {
+			require.Greater(t, keyValue.ModRevision, last)
+			keyValue.ModRevision = expected.Kvs[index].ModRevision
+		}
+		require.True(t, proto.Equal(expected.Kvs[index], keyValue), string(keyValue.Key))
+	}
+	require.ErrorIs(t, getError(p.targetClient.Get(t.Context(), "deleted", clientv3.WithRev(base+1))), rpctypes.ErrCompacted)
+	require.NoError(t, getError(p.targetClient.KeepAliveOnce(t.Context(), grant.ID)))
+	require.Greater(t, putKey(t, p.targetClient, "later"), actual.Header.Revision)
+}
+
+func TestStandbyIsPromotedAfterLosingAReloadThatReplacesItsData(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "to fit the quota", func(t *testing.T) {
+		p := newClusterPair(t, membertest.StartCluster(t, 1)[0], membertest.StartCluster(t, 1, "--quota-backend-bytes=2600000")[0])
+		putRandomValues(t, p.sourceClient, "key/", 20, 1)
 		p.followUntil("following the source")
-		p.beginTargetSnapshot()
-		p.source.Stop()
-		p.promoteTarget()
+		p.compactSource(putRandomValues(t, p.sourceClient, "key/", 20, 2))
+		p.loseSourceAndWorkDirectoryInReload()
+		require.NoError(t, getError(follow.DiscardReload(t.Context(), p.options.Target, t.Output())))
 	})
 }

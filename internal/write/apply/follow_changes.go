@@ -21,6 +21,8 @@ func (a *Applier) applyBatch(writer *mvcc.Writer, batch changes.Batch, position 
 	next, rejection := a.followStatus.Advance(batch)
 	if rejection != nil {
 		return rejection, nil
+	} else if writer.GetFormat() < version.Format5 {
+		next.ReloadBaseRevision = 0
 	}
 	err = batch.Visit(func(change changes.Change, valueOffset int) error {
 		if change.IsEvent() {

@@ -1,0 +1,115 @@
+package follow
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
+)
+
+// DiscardReload is ForcePromotion that first returns a cluster in an unfinished reload to the keys that it had before.
+func DiscardReload(ctx context.Context, cluster Cluster, output io.Writer) (lastRevision mvcc.Revision, err error) {
+	m := &migration{reporter: &reporter{output: output}, ownerID: rand.Uint64()}
+	if m.target, err = openConnection(targetRole, cluster, m.reporter); err != nil {
+		return 0, err
+	}
+	defer m.target.close()
+	status, err := m.target.identifyTarget(ctx)
+	if err != nil {
+		return 0, err
+	} else if status.ReloadBaseRevision == 0 {
+		return ForcePromotion(ctx, cluster, output)
+	}
+	baseRevision := status.ReloadBaseRevision
+	if _, err := m.target.readRange(ctx, &pb.RangeRequest{Key: lowestKey, CountOnly: true, Revision: int64(baseRevision)}); errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		return 0, fmt.Errorf("the reload has compacted revision %d to fit the quota, so only `levee migrate` can finish it, from the same --work-dir or from the source", baseRevision)
+	} else if err != nil {
+		return 0, err
+	}
+	// The session stores no file in its directory.
+	if m.workDirectory, err = os.MkdirTemp("", "levee-promote-"); err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(m.workDirectory)) }()
+	if status, err = m.replaceSession(ctx, status, status.SourceClusterID); err != nil {
+		return 0, err
+	} else if status.ReloadBaseRevision != baseRevision {
+		return 0, errors.New("the reload has ended meanwhile: run the command again")
+	}
+	err = m.runCopier(ctx, status, func(ctx context.Context, c *copier) error { return c.restoreReloadBase(ctx) })
+	if err == nil {
+		_, err = session{target: m.target, number: status.Session}.executeAction(ctx, changes.Promote)
+	}
+	if err == nil {
+		m.reporter.reportStepf("any write that the source has acknowledged after revision %d is lost", baseRevision)
+	}
+	return baseRevision, err
+}
+
+// restoreReloadBase deletes the keys that the reload has written, writes those that it has replaced or deleted again, and compacts.
+// The revisions of these events are above any of the source, so no client's comparison of a mod_revision succeeds by chance.
+func (c *copier) restoreReloadBase(ctx context.Context) error {
+	baseRevision, loadedRevision := int64(c.status.ReloadBaseRevision), int64(c.status.Revision)
+	c.reporter.reportStepf("returning to the keys of revision %d", baseRevision)
+	if err := c.leases.loadTargetLeases(ctx, c.target); err != nil {
+		return err
+	}
+	revision := max(time.Now().UnixMicro(), loadedRevision+1, int64(c.status.FirstCompleteRevision))
+	err := c.visitTargetPages(ctx, &pb.RangeRequest{Key: lowestKey, Revision: loadedRevision, KeysOnly: true}, func(p page) error {
+		for _, keyValue := range p.keyValues {
+			if keyValue.ModRevision > baseRevision {
+				keyValue.ModRevision = revision
+				if err := c.addEvent(ctx, keyValue, true); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	err = c.visitTargetPages(ctx, &pb.RangeRequest{Key: lowestKey, Revision: baseRevision}, func(p page) error {
+		response, err := c.target.readLargeRange(ctx, &pb.RangeRequest{Key: p.start, RangeEnd: p.end, Revision: loadedRevision, MaxModRevision: baseRevision, KeysOnly: true})
+		if err != nil {
+			return err
+		}
+		unchanged := response.Kvs
+		for _, keyValue := range p.keyValues {
+			if len(unchanged) > 0 && bytes.Equal(unchanged[0].Key, keyValue.Key) {
+				unchanged = unchanged[1:]
+				continue
+			}
+			revision++
+			keyValue.ModRevision = revision
+			if err := c.leases.addKey(ctx, keyValue); err != nil {
+				return err
+			} else if err := c.addEvent(ctx, keyValue, false); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		err = c.batcher.EndRevision(ctx)
+	}
+	for _, kind := range []changes.Kind{changes.BeginSnapshot, changes.EndSnapshot} {
+		if err == nil {
+			err = c.batcher.AddChange(ctx, changes.Change{Kind: kind, Revision: mvcc.Revision(revision)})
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.batcher.Flush(ctx)
+}
