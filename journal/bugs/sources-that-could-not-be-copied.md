@@ -8,6 +8,6 @@
 
 **Fix.** Only unknown leases count. A batch has up to 500 KiB, and is halved if the target refuses it. All deletions of a large revision are staged. A copied Put needs only the memory for its key. The command also tries the source's password on the target.
 
-**Cost.** Twice as many batches for large values. One revision whose Puts exceed the target's message limit still fails: a value is stored at its position in the log, so it cannot be staged. The earlier password is still needed once, because the change ends the command's access to the source before it can copy the new hash.
+**Cost.** Twice as many batches for large values.
 
-**Tests.** `TestBatchCountsOnlyTheLeasesThatItAdds` in `apply`; `TestDeletionsBetweenPutsAreStagedInOrder` in `changes`; `TestStandbyCopiesWithASmallRequestLimit`, `TestStandbyCopiesKeysAboveItsOwnLimit` and `TestCutoverCopiesANewPasswordOfItsOwnUser` in `follow`. `TestStandbyCopiesARevisionAboveTheRequestLimit` and `TestCutoverNeedsOnlyTheNewPassword` show what remains.
+**Tests.** `TestBatchCountsOnlyTheLeasesThatItAdds` in `apply`; `TestDeletionsBetweenPutsAreStagedInOrder` in `changes`; `TestStandbyCopiesWithASmallRequestLimit`, `TestStandbyCopiesKeysAboveItsOwnLimit` and `TestCutoverCopiesANewPasswordOfItsOwnUser` in `follow`.

@@ -55,6 +55,8 @@ type connection struct {
 	token       atomic.Pointer[string]
 	// fallbackLogin is tried if the cluster rejects User and Password. It may be nil.
 	fallbackLogin *pb.AuthenticateRequest
+	// tokenFile has the token that is tried after both.
+	tokenFile tokenFile
 	// clusterID is zero until identifyCluster.
 	clusterID atomic.Uint64
 	// checkedMember is the last that has shown clusterID before a request of package changes, whose response has no header.
@@ -156,6 +158,13 @@ func (c *connection) runAttempt(ctx context.Context, member *grpc.ClientConn, ne
 		if errors.Is(err, rpctypes.ErrGRPCAuthFailed) && c.fallbackLogin != nil {
 			response, err = pb.NewAuthClient(member).Authenticate(ctx, c.fallbackLogin)
 		}
+		if errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
+			if token := c.tokenFile.readToken(); token != "" && isTokenAccepted(ctx, member, token) {
+				response, err = &pb.AuthenticateResponse{Token: token}, nil
+			}
+		} else if err := c.tokenFile.writeToken(response.GetToken()); err != nil {
+			c.reporter.reportStepf("cannot store the target's token in --work-dir: %v", err)
+		}
 		if err != nil && !errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
 			return err
 		}
@@ -165,6 +174,11 @@ func (c *connection) runAttempt(ctx context.Context, member *grpc.ClientConn, ne
 		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, *token)
 	}
 	return attempt(ctx, member)
+}
+
+func isTokenAccepted(ctx context.Context, member *grpc.ClientConn, token string) bool {
+	_, err := readHeader(metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token), member, 0)
+	return err == nil || isTransientError(err)
 }
 
 // callUnary is retry for an attempt that has a result, and takes at most callTimeout. A silent member delays it by about twice silenceTimeout.

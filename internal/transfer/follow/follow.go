@@ -66,6 +66,7 @@ func runMigration(ctx context.Context, options Options, prepareTarget func(*migr
 		return err
 	}
 	defer m.target.close()
+	m.target.tokenFile = newTokenFile(options.WorkDirectory, options.Target)
 	if source := options.Source; source.User != "" {
 		// The target gets the source's users, and with them any new password.
 		m.target.fallbackLogin = &pb.AuthenticateRequest{Name: source.User, Password: source.Password}
@@ -82,10 +83,23 @@ func runMigration(ctx context.Context, options Options, prepareTarget func(*migr
 	if err == nil {
 		err = run(m, status)
 	}
-	if errors.Is(err, ErrHistoryDiverged) {
+	switch {
+	case err == nil:
+		m.target.tokenFile.removeToken()
+	case errors.Is(err, rpctypes.ErrGRPCAuthFailed) && m.source != nil:
+		m.target.renewToken(ctx)
+	case errors.Is(err, ErrHistoryDiverged):
 		return fmt.Errorf("%w; the target keeps its data: promote it, or start again with a new target", err)
 	}
 	return err
+}
+
+// renewToken gives the next command the whole TTL of a token, if the cluster answers.
+func (c *connection) renewToken(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, formerSourceTimeout)
+	defer cancel()
+	c.token.Store(new(""))
+	_, _ = c.readStatus(ctx) // The call authenticates, which is its only purpose.
 }
 
 func (c *connection) identifyTarget(ctx context.Context) (status changes.Status, err error) {

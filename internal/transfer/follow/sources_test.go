@@ -21,7 +21,6 @@ import (
 
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
 	"levee.example/levee/internal/transfer/snapshot"
@@ -127,11 +126,26 @@ func TestCutoverCopiesANewPasswordOfItsOwnUser(t *testing.T) {
 
 func TestCutoverNeedsOnlyTheNewPassword(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "give the earlier one in --user", func(t *testing.T) {
-		p := changeRootPassword(t)
-		p.options.Source.Password, p.options.Target.Password = "new", "new"
-		require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
-	})
+	p := changeRootPassword(t)
+	p.options.Source.Password, p.options.Target.Password = "new", "new"
+	require.NoError(t, getError(follow.CutOver(t.Context(), p.options)))
+	files, err := os.ReadDir(p.options.WorkDirectory)
+	require.NoError(t, err)
+	require.Empty(t, files)
+}
+
+func TestTargetRefusesANewPasswordWithoutAValidToken(t *testing.T) {
+	t.Parallel()
+	p := changeRootPassword(t)
+	p.options.Source.Password, p.options.Target.Password = "new", "new"
+	paths, err := filepath.Glob(filepath.Join(p.options.WorkDirectory, "levee-token-*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	info, err := os.Stat(paths[0])
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, info.Mode().Perm())
+	require.NoError(t, os.WriteFile(paths[0], []byte("invalid"), 0o600))
+	require.ErrorContains(t, getError(follow.CutOver(t.Context(), p.options)), "give the earlier one in --user")
 }
 
 func TestStandbyCopiesARevisionAboveTheRequestLimit(t *testing.T) {
