@@ -22,7 +22,6 @@ const (
 	// The reserved calls of one endpoint last for the 7 s in which etcd drains a listener.
 	reservedCallCount    = 64
 	reservedCallInterval = 125 * time.Millisecond
-	reservationTimeout   = 2 * time.Second
 )
 
 // reservedChecks reads the auth revision of an etcd that accepts no new call. After SIGTERM, etcd still answers the calls that
@@ -50,10 +49,10 @@ func (m *memberMonitor) reserveChecks(ctx context.Context) *reservedChecks {
 	return r
 }
 
-// openAuthStatusCalls returns the calls that it has opened within reservationTimeout. They have a new token, and end with ctx.
+// openAuthStatusCalls returns the calls that it has opened within callTimeout. They have a new token, and end with ctx.
 func (c *connection) openAuthStatusCalls(ctx context.Context, member *grpc.ClientConn) (calls []grpc.ClientStream) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer time.AfterFunc(reservationTimeout, cancel).Stop()
+	defer time.AfterFunc(callTimeout, cancel).Stop()
 	// After a failure, stopSource reports that its last check preceded the stop.
 	_ = c.runAttempt(ctx, member, c.User != "", func(attemptContext context.Context, member *grpc.ClientConn) error {
 		token, _ := metadata.FromOutgoingContext(attemptContext)
