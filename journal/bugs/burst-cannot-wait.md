@@ -44,3 +44,19 @@ The table has the Puts that an idle member of 128 MiB refused within 0.9 s, in t
 - **Tests.** `TestBurstOfLargeValuesWaits`, `TestBurstLargerThanItsMemoryWaitsInTheClient`, and the others in `request_window_test.go`.
 
 The replayed frames and the lowered window ended with grpc-go's server. [A queue and a stream limit](../http2-server.md#bursts-of-writes) replace them.
+
+## Bursts above the queue
+
+**Open.** A request above its stream window needs credit, so its remainder follows everything that the client has already sent. If that exceeds `paused_input`, the reader must discard some of it to complete any write.
+A stream limit prevents that for one grpc-go connection. The limits of many add up, and other libraries have none.
+
+The table has the Puts of 3 kB that an idle member of 128 MiB accepted, and in parentheses those that it refused within 0.9 s. It refused the others later. One burst each, on two cores:
+
+| The reader pauses | 3,000 on 20 clientv3 connections | On 100 | 3,000 on one connection of x/net/http2 | 5,000 on 20 of those |
+|---|---|---|---|---|
+| **If its own writes can free memory** | 1,615 (1,385) | 1,582 (1,418) | 2,413 (587) | 2,140 (2,860) |
+| Also if any connection has a complete write | 2,292 (708) | 2,216 (784) | 1,220 (1,780) | 1,967 (3,033) |
+| Always | 1,371 (367) | 1,926 (0) | 1,520 (0) | 2,394 (28) |
+
+Neither attempt was kept. The first still refuses early, and gains only for some clients. The second mostly delays the refusals, and with them the accepted writes: its bursts took 1.3 to 7.3 s instead of 0.3 to 0.5 s.
+Bursts of 5,000 Puts of 100 bytes had no refusal. `TestBurstAboveThePausedInputWaits` is expected to fail.

@@ -37,6 +37,9 @@ It closes such a connection after 10 s if a frame is incomplete, and otherwise b
 - **Failed attempt.** Other sizes of the client's receive buffer. It dropped a segment in 147 of 150 bursts with the test's 32 KiB, in 80 of 136 if that was set before connecting, and in 102 of 143 with the default.
 - **Compared with etcd.** Eight clients repeated a burst of 6,000 calls of an unknown method, with the test's buffers, for 150 s on two busy cores. 5 of 1,926 bursts stalled at a member of 128 MiB, and 0 of 1,908 at etcd.
   The stall needs a zero window of the server. etcd's receive buffers are unlimited, and presumably never fill. A member's are within its budget, so it cannot exclude that window.
+- **Without Levee.** A TCP server of ten lines, which never stops reading and answers each byte from another goroutine, got the same bursts. With a receive buffer of 16 KiB, 2 of 396 stalled.
+  With the kernel's own tuning, 0 of 2,770 did. On the same machine a member stalled in 5 of 578, and etcd in 0 of 138. So the stall needs neither HTTP/2 nor a pause, only a receive buffer that the burst fills.
+  That does not prove that every such server stalls: with `tcp_rmem` at 16 KiB, etcd stalled in 0 of 480.
 - **Decision.** The bug is open, and `TestTCPClientThatReadsAfterItsBurstGetsEachRefusal` is expected to fail now and then. The original test uses a Unix socket, which drops nothing, and also requires that the member's writer is blocked. The tests that block the writer first, and then send their burst, stay on TCP:
   there the drop precedes the burst, whose first acknowledgement resets the last update.
 - **Further tests.** `TestUnreadBurstOfEqualRefusalsNeedsNoMemory` and `TestPausedReaderResumesWhenMemoryIsReleased`.

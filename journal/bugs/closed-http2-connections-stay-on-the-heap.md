@@ -2,7 +2,7 @@
 
 **Found by** a flood that checked [concurrent requests](gateway-requests-wait-on-http2.md).
 
-**Symptom.** After 1,000 connections had come and gone, the pools were empty and the heap still had 84 MB. A member of 128 MiB reached 132 MiB.
+**Symptom.** After five floods of 200 connections, the pools were empty and the heap still had 84 MB. A member of 128 MiB reached 132 MiB.
 
 **Cause.** Two timers referred to net/http's state of a connection. net/http restarts its idle timer, of one minute, when a connection closes with an open stream.
 And the member set a write deadline of 10 minutes at the end of each call, which net/http never stops if the client has already reset the stream.

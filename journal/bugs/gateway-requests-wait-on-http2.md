@@ -1,6 +1,6 @@
 # Gateway requests on one HTTP/2 connection waited for each other
 
-**Found by** the gateway's tester. A client with one connection got no answer while it had a watch open.
+**Known** as a difference from etcd. A client with one connection got no answer while it had a watch open.
 
 **Cause.** The member allowed one stream, because only the connection was charged for net/http's memory.
 

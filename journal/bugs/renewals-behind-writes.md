@@ -33,3 +33,14 @@
   The control is the best that any order of a connection's input could give, and it exceeds 0.8 s too: the client's process has 30,000 goroutines and too little CPU time. Lower limits gain
   less than the runs vary, and would make reads and new watches wait in the client behind slow writes, so none was kept.
   In two further pairs of runs, Levee lost 49 and 50 leases with renewals of 1.8 s, and etcd 3.7.4 lost all 50 with 3.6 and 9.4 s.
+
+  With the stream limit in the first SETTINGS frame, 50 leases of 2 s and 6 to 8 s of steady writers, on two cores that the member and the client had to themselves, no run lost a lease:
+
+  | Writers | Slowest renewal | With the Puts on another connection |
+  |---|---|---|
+  | 10,000, in 256 MiB | 0.33 s | 0.27 s |
+  | 30,000, in 256 MiB | 0.74 s | 0.35 s |
+  | 10,000 of 3 kB, in 2 GiB | 0.44 s | 0.17 s |
+  | 10,000, on one core beside two busy loops, three runs | 1.0 to 1.5 s; one run lost 48 leases | 0.8 to 1.4 s |
+
+  So the loss needs saturated cores, where a renewal on an idle connection is too late as well.

@@ -26,6 +26,7 @@ func startCallInAnOutage(t *testing.T, excessBytes int64) (server fixture, socke
 		return writeValue(stream, make([]byte, 2*minStalledOutputBytes), 1, nil)
 	})
 	socket = server.dialTCP(t)
+	require.NoError(t, socket.(*net.TCPConn).SetKeepAlive(false)) // grpc-go leaves the kernel's interval of two hours.
 	client := newUnreadClient(t, socket)
 	require.NoError(t, client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: math.MaxInt32}))
 	client.openStream()
