@@ -39,8 +39,7 @@ func newBackupExtractCommand() *cobra.Command {
 	var options backup.ExtractOptions
 	archive, memoryBudget, format := addArchiveFlags(command), addMemoryBudgetFlag(command), addOutputFormatFlag(command)
 	addRevisionFlag(command, &options.Point.Revision, "Last revision to include")
-	command.Flags().TimeVar(&options.Point.Time, "time", time.Time{}, []string{time.RFC3339Nano, "2006-01-02 15:04:05Z07:00"}, "Time after which no write is included, such as 2027-01-09T14:30:00Z")
-	command.MarkFlagsMutuallyExclusive("revision", "time")
+	command.Flags().TimeVar(&options.Point.Time, "time", time.Time{}, []string{time.RFC3339Nano, "2006-01-02 15:04:05Z07:00"}, "Time after which no write is included, such as 2027-01-09T14:30:00Z. With --revision, it only selects the history")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if command.Flags().Changed("time") && options.Point.Time.IsZero() {
 			return fmt.Errorf("--time (%s) precedes every archive", backup.FormatTime(options.Point.Time))

@@ -20,11 +20,10 @@ func TestBackupCommandsRefuseBadInput(t *testing.T) {
 		"backup verify --archive ARCHIVE":       "the archive has no snapshot",
 		"backup extract FILE --archive ARCHIVE": "the archive has no snapshot",
 
-		"backup verify --archive s3://bucket --s3-endpoint ftp://127.0.0.1":              "expected https://HOST",
-		"backup extract FILE --archive ARCHIVE --revision 0":                             "--revision (0) must be positive",
-		"backup extract FILE --archive ARCHIVE --time 2027-01-09T14:30:00":               "invalid time format",
-		"backup extract FILE --archive ARCHIVE --time 2027-01-09T14:30:00Z --revision 5": "none of the others can be",
-		"snapshot restore FILE --revision -1":                                            "--revision (-1) must be positive",
+		"backup verify --archive s3://bucket --s3-endpoint ftp://127.0.0.1": "expected https://HOST",
+		"backup extract FILE --archive ARCHIVE --revision 0":                "--revision (0) must be positive",
+		"backup extract FILE --archive ARCHIVE --time 2027-01-09T14:30:00":  "invalid time format",
+		"snapshot restore FILE --revision -1":                               "--revision (-1) must be positive",
 	} {
 		_, err := runCommand(t, strings.Fields(replacer.Replace(commandLine))...)
 		require.ErrorContains(t, err, expectedText, commandLine)

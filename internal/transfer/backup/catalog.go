@@ -55,6 +55,8 @@ type head struct {
 	LastIndex segmentIndex `json:"last_index"`
 	// The segments through LastIndex have every write that was acknowledged before CompleteTime.
 	CompleteTime time.Time `json:"complete_time"`
+	// IsStandby is that of the mark of CompleteTime.
+	IsStandby bool `json:"is_standby,omitzero"`
 	// SnapshotName is the newest snapshot. It is empty before the first.
 	SnapshotName string `json:"snapshot_name"`
 	// The writer replaces this head between WriteTime and DueTime, unless it has stopped. Both are zero in release 0.4.0.

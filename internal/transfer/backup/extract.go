@@ -29,7 +29,7 @@ const copySpaceFactor = 4
 // ErrNotArchived reports a revision or a time that the archive cannot reproduce, although no object is missing.
 var ErrNotArchived = errors.New("the archive does not cover the requested point")
 
-// Point selects a state of the cluster by at most one of its fields. The zero Point is the archive's last state.
+// Point selects a state of the cluster by one of its fields. With both, Time only selects the history that has Revision. The zero Point is the archive's last state.
 type Point struct {
 	Revision mvcc.Revision
 	// Time excludes every later write.
@@ -62,6 +62,10 @@ func Extract(ctx context.Context, options ExtractOptions) (snapshot.Status, erro
 	base, err := archive.selectSnapshot(options.Point)
 	if err != nil {
 		return snapshot.Status{}, err
+	}
+	if options.Point.Revision != 0 && !options.Point.Time.IsZero() {
+		options.Point.Time = time.Time{}
+		return extractFromSnapshot(ctx, options, &archive, base)
 	}
 	superseded, err := archive.listSupersededSnapshots(ctx, options, base)
 	if err != nil {
@@ -102,7 +106,7 @@ func (c *catalog) listSupersededSnapshots(ctx context.Context, options ExtractOp
 			continue
 		}
 		if current.isRollbackOf(last) && last.LastRevision > base.Revision {
-			return nil, fmt.Errorf("%w: the cluster went back from revision %d after %s, so two histories can have revision %d; use --time",
+			return nil, fmt.Errorf("%w: the cluster went back from revision %d after %s, so two histories can have revision %d; select one by adding --time",
 				ErrNotArchived, last.LastRevision, FormatTime(last.EndTime), target)
 		}
 		superseded = append(superseded, earlier)

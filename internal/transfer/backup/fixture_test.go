@@ -51,6 +51,13 @@ func (f *fixture) useMember(m *membertest.Member) {
 
 // startRecording returns once the archive can restore the current revision.
 func (f *fixture) startRecording() (stopRecording func()) {
+	stopRecording = f.startRecordingWithoutWaiting()
+	f.waitUntilArchived()
+	return stopRecording
+}
+
+// startRecordingWithoutWaiting returns once the command has written the head.
+func (f *fixture) startRecordingWithoutWaiting() (stopRecording func()) {
 	f.metrics = prometheus.NewRegistry()
 	options := f.options
 	options.WorkDirectory, options.Metrics = f.t.TempDir(), f.metrics
@@ -63,7 +70,6 @@ func (f *fixture) startRecording() (stopRecording func()) {
 	})
 	f.t.Cleanup(stopRecording)
 	f.waitUntil(func() bool { return f.getMetric("levee_backup_revision") > 0 })
-	f.waitUntilArchived()
 	return stopRecording
 }
 

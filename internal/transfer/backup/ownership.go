@@ -23,6 +23,8 @@ const (
 	activeIntervalCount = 3
 	// maxTakeoverDelay limits the wait for a head that states no time, or whose writer's clock is ahead.
 	maxTakeoverDelay = 6 * time.Second
+	// maxResumptionDelay limits the wait of a command with the archive's own IDs, which is usually a restart.
+	maxResumptionDelay = time.Minute
 )
 
 // lockEmptyDirectory creates the directory at path or deletes its contents, unless another command holds its lock. Closing the result unlocks it.
@@ -72,12 +74,20 @@ func (r *recorder) checkSuccession(ctx context.Context, archive *catalog, last, 
 			return fmt.Errorf("%w: the archive has revision %d, and cluster %x has only %d", ErrOtherCluster, archived, r.reader.GetClusterID(), revision)
 		}
 	}
-	if last.ClusterID == open.ClusterID && !open.isRollbackOf(last) || archive.getLastIndex() == 0 || r.hasWrittenHead {
+	if archive.getLastIndex() == 0 || r.hasWrittenHead {
 		return nil
 	}
-	// Writers of one history conflict at the next segment, and either may win. Another history must not win.
-	delay := max(min(activeIntervalCount*r.Interval, maxTakeoverDelay), min(time.Until(archive.head.DueTime), archive.head.DueTime.Sub(archive.head.WriteTime)))
-	r.logger.Info("checking that the command of the archive's previous cluster has stopped", "duration", delay)
+	delay := min(time.Until(archive.head.DueTime), archive.head.DueTime.Sub(archive.head.WriteTime))
+	if last.ClusterID == open.ClusterID && !open.isRollbackOf(last) && !archive.head.DueTime.IsZero() {
+		// A clone of several members has the same IDs.
+		delay = min(delay, maxResumptionDelay)
+	} else {
+		delay = max(delay, min(activeIntervalCount*r.Interval, maxTakeoverDelay))
+	}
+	if delay <= 0 {
+		return nil
+	}
+	r.logger.Info("checking that the archive's previous command has stopped", "duration", delay)
 	if err := wait.SleepFor(ctx, delay); err != nil {
 		return err
 	}

@@ -126,6 +126,26 @@ func TestRolledBackMemberStartsAChain(t *testing.T) {
 	require.Equal(t, readKeys(t, f.client, 0), readFileKeys(t, path))
 }
 
+func TestCloneWithTheSameIDsAndOtherWritesStartsAChain(t *testing.T) {
+	t.Parallel()
+	original, clone := newFixture(t), newFixture(t)
+	stopRecording := original.startRecording()
+	original.putKey("key", "original")
+	original.waitUntilArchived()
+	stopRecording()
+	clone.startRecording()()
+	clone.putKey("key", "clone")
+	clone.putKey("later", "clone")
+	for _, name := range original.listObjects("changes") {
+		require.NoError(t, backup.CopyIDs(filepath.Join(original.path, name), filepath.Join(clone.path, clone.listObjects("changes")[0])))
+	}
+	clone.options.Store = original.options.Store
+	clone.startRecording()
+	path, _, err := extractPoint(t, clone.options.Store, backup.Point{})
+	require.NoError(t, err)
+	require.Equal(t, readKeys(t, clone.client, 0), readFileKeys(t, path))
+}
+
 func TestSegmentWithoutAHistoryIDIsNotContinuedByALaterHistory(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
@@ -180,9 +200,14 @@ func TestTimeSelectsOneOfTwoHistories(t *testing.T) {
 	f.putKey("new/2", "")
 	f.waitUntilArchived()
 	f.requireExtractError(backup.Point{Revision: revision}, "two histories")
-	path, _, err := extractPoint(t, store, backup.Point{Time: idleTime})
+	for _, point := range []backup.Point{{Time: idleTime}, {Time: idleTime, Revision: revision}} {
+		path, _, err := extractPoint(t, store, point)
+		require.NoError(t, err)
+		require.Equal(t, expected, readFileKeys(t, path))
+	}
+	path, _, err := extractPoint(t, store, backup.Point{Time: time.Now(), Revision: revision})
 	require.NoError(t, err)
-	require.Equal(t, expected, readFileKeys(t, path))
+	require.Equal(t, readKeys(t, f.client, revision), readFileKeys(t, path))
 }
 
 func TestCommandOfAnotherHistoryLeavesAnArchiveInUse(t *testing.T) {
@@ -210,6 +235,23 @@ func TestCommandOfAnotherHistoryLeavesAnArchiveInUse(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	require.ErrorIs(t, backup.Record(ctx, f.options), backup.ErrOtherWriter)
+}
+
+// A clone of several members has the cluster ID and the history ID of its original.
+func TestSecondCommandOfOneHistoryLeavesAnArchiveInUse(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.options.Interval = 2 * time.Second
+	f.startRecordingWithoutWaiting()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	second := f.options
+	second.WorkDirectory, second.Store = t.TempDir(), faultyStore{Store: f.options.Store, fault: func(name string) error {
+		t.Errorf("the second command writes %s", name)
+		cancel()
+		return context.Canceled
+	}}
+	require.ErrorIs(t, backup.Record(ctx, second), backup.ErrOtherWriter)
 }
 
 func TestArchiveContinuesAfterARestoreThatKeepsItsRevisions(t *testing.T) {

@@ -186,7 +186,8 @@ func (p *player) readTimeMarks(s *segment, isAfterTime bool) error {
 	}
 	p.target = max(p.revision, p.lastMark.Revision)
 	covering := p.lastMark
-	if nextMark.Revision <= p.target {
+	// A promotion does not give a standby the writes that it lacked.
+	if nextMark.Revision <= p.target && (nextMark.IsStandby || !p.lastMark.IsStandby) {
 		covering = nextMark
 	}
 	if !covering.coversTime(p.Point.Time) {

@@ -138,7 +138,13 @@ func (r *recorder) newSession(ctx context.Context, archive catalog, isCompacted 
 	r.applyRetention(ctx)
 	// The cluster was idle until then, and the previous session has not stored its marks.
 	wasIdle := last.Index != 0 && archive.head.CompleteTime.After(last.EndTime)
-	if isCompacted || open.isRollbackOf(last) || last.ClusterID != open.ClusterID {
+	startsChain := isCompacted || open.isRollbackOf(last) || last.ClusterID != open.ClusterID
+	if !startsChain && revision >= last.LastRevision {
+		if startsChain, err = r.lacksLastEvent(ctx, last); err != nil {
+			return nil, err
+		}
+	}
+	if startsChain {
 		if open.ChainIndex, open.AfterRevision = open.Index, revision; open.Index > 1 {
 			open.GapTime = time.Now().UTC()
 		}
@@ -146,7 +152,7 @@ func (r *recorder) newSession(ctx context.Context, archive catalog, isCompacted 
 			open.PreviousChainTime = archive.head.CompleteTime
 		}
 	} else if wasIdle {
-		open.TimeMarks = []timeMark{{Time: archive.head.CompleteTime, Revision: last.LastRevision}}
+		open.TimeMarks = []timeMark{{Time: archive.head.CompleteTime, Revision: last.LastRevision, IsStandby: archive.head.IsStandby}}
 	}
 	open.LastRevision = open.AfterRevision
 	r.metrics.recordGap(open.GapTime)

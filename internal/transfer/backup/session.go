@@ -43,9 +43,12 @@ type session struct {
 	open     segmentRecord
 	writeErr error
 	// pendingReads has the start time and the result of the reads of the revision that head.CompleteTime does not include.
-	pendingReads   []timeMark
-	newestSnapshot Snapshot
-	leases         leaseTable
+	pendingReads []timeMark
+	// isStandby is that of the last mark. hasPromotion means that the open segment has the first mark after a standby's.
+	// It must then be stored before the head advances, or the head would cover the time in which the standby was behind.
+	isStandby, hasPromotion bool
+	newestSnapshot          Snapshot
+	leases                  leaseTable
 }
 
 func newSession(r *recorder, open segmentRecord, archive *catalog) (*session, error) {
@@ -55,7 +58,8 @@ func newSession(r *recorder, open segmentRecord, archive *catalog) (*session, er
 	}
 	s := &session{
 		recorder: r, segmentFull: wait.NewSignal(), segmentEnded: wait.NewSignal(), writer: writer, open: open, leases: newLeaseTable(open.Index),
-		head: head{LastIndex: open.Index - 1, CompleteTime: archive.head.CompleteTime}, newestSnapshot: archive.getNewestSnapshot(),
+		head:           head{LastIndex: open.Index - 1, CompleteTime: archive.head.CompleteTime, IsStandby: archive.head.IsStandby},
+		newestSnapshot: archive.getNewestSnapshot(), isStandby: archive.head.IsStandby,
 	}
 	s.storedIndex.Store(int64(s.head.LastIndex))
 	if open.Index == open.ChainIndex {
@@ -138,16 +142,17 @@ func (s *session) recordTimeMarks(ctx context.Context) error {
 		}
 		s.mutex.Lock()
 		s.open.TimeMarks = appendTimeMark(s.open.TimeMarks, timeMark{Time: time.Now().UTC(), Revision: read.Revision, StartTime: read.Time.UTC(), IsStandby: read.IsStandby})
-		s.pendingReads = appendTimeMark(s.pendingReads, timeMark{Time: read.Time.UTC(), Revision: read.Revision})
+		s.pendingReads = appendTimeMark(s.pendingReads, timeMark{Time: read.Time.UTC(), Revision: read.Revision, IsStandby: read.IsStandby})
+		s.isStandby, s.hasPromotion = read.IsStandby, s.hasPromotion || s.isStandby && !read.IsStandby
 		s.mutex.Unlock()
 		_ = wait.SleepFor(ctx, time.Until(nextTime)) // The loop's condition checks ctx.
 	}
 	return ctx.Err()
 }
 
-// appendTimeMark keeps the first and the last mark of each revision.
+// appendTimeMark keeps the first and the last mark of each revision, both before and after a promotion.
 func appendTimeMark(marks []timeMark, added timeMark) []timeMark {
-	if count := len(marks); count >= 2 && marks[count-2].Revision == added.Revision {
+	if count := len(marks); count >= 2 && marks[count-2].Revision == added.Revision && marks[count-2].IsStandby == added.IsStandby {
 		marks = marks[:count-1]
 	}
 	return append(marks, added)
@@ -207,13 +212,13 @@ func (s *session) endOpenSegment(ctx context.Context) (segmentRecord, *os.File, 
 	ttlSeconds, _ := s.reader.ReadLeaseTTLs(ctx, ids)
 	s.addLeasesLocked(ids, ttlSeconds)
 	record := s.open
-	if isEmpty := s.writer.sizeBytes == 0 && record.LastRevision == record.AfterRevision && record.AllLeasesSince == 0; s.writeErr != nil || isEmpty && record.Index != record.ChainIndex {
+	if isEmpty := s.writer.sizeBytes == 0 && record.LastRevision == record.AfterRevision && record.AllLeasesSince == 0 && !s.hasPromotion; s.writeErr != nil || isEmpty && record.Index != record.ChainIndex {
 		return record, nil, s.writeErr
 	}
 	record.EndTime = time.Now().UTC()
 	file, err := s.writer.endSegment(record)
 	s.open.Index, s.open.AfterRevision, s.open.TimeMarks, s.open.AllLeasesSince = record.Index+1, record.LastRevision, nil, 0
-	s.open.PreviousChainTime = time.Time{}
+	s.open.PreviousChainTime, s.hasPromotion = time.Time{}, false
 	if s.writeErr = err; err == nil {
 		s.writeErr = s.writer.beginSegment(s.WorkDirectory)
 	}
@@ -227,9 +232,9 @@ func (s *session) advanceHead(stored segmentRecord) {
 	if s.newestSnapshot.firstIndex > 0 {
 		s.head.SnapshotName = s.newestSnapshot.GetName()
 	}
-	for ; len(s.pendingReads) > 0 && s.pendingReads[0].Revision <= stored.LastRevision; s.pendingReads = s.pendingReads[1:] {
+	for ; !s.hasPromotion && len(s.pendingReads) > 0 && s.pendingReads[0].Revision <= stored.LastRevision; s.pendingReads = s.pendingReads[1:] {
 		if s.newestSnapshot.firstIndex >= stored.ChainIndex {
-			s.head.CompleteTime = s.pendingReads[0].Time
+			s.head.CompleteTime, s.head.IsStandby = s.pendingReads[0].Time, s.pendingReads[0].IsStandby
 		}
 	}
 }

@@ -3,6 +3,7 @@ package backup_test
 import (
 	"context"
 	"math"
+	"os"
 	"testing"
 	"time"
 
@@ -14,12 +15,22 @@ import (
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/transfer/backup"
+	"levee.example/levee/internal/transfer/backup/objectstore"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
 )
 
 func TestArchiveOfAStandbyReplacesAProvisionalTTL(t *testing.T) {
 	t.Parallel()
+	runProvisionalTTL(t, false)
+}
+
+func TestArchiveThatPrecedesTheMigrationReplacesAProvisionalTTL(t *testing.T) {
+	t.Parallel()
+	runProvisionalTTL(t, true)
+}
+
+func runProvisionalTTL(t *testing.T, startsBeforeMigration bool) {
 	f := newFixture(t)
 	var status changes.Status
 	executeAction := func(action changes.Action, list ...changes.Change) {
@@ -36,9 +47,14 @@ func TestArchiveOfAStandbyReplacesAProvisionalTTL(t *testing.T) {
 		require.NoError(t, f.client.ActiveConnection().Invoke(t.Context(), changes.FullMethodName, wrapperspb.Bytes(renewal.AppendTo(nil)), response))
 	}
 	const leaseID, finalTTLSeconds = 7, 86400
+	if startsBeforeMigration {
+		f.startRecording()
+	}
 	executeAction(changes.StartSession)
 	executeAction(changes.AppendBatch, changes.Change{Kind: changes.EndSnapshot, Revision: 1})
-	f.startRecording()
+	if !startsBeforeMigration {
+		f.startRecording()
+	}
 	executeAction(changes.AppendBatch, changes.Change{Kind: changes.SetLease, Lease: leaseID, TTLSeconds: 60},
 		changes.Change{Kind: changes.Put, Key: []byte("key"), Revision: 2, CreateRevision: 2, Version: 1, Lease: leaseID})
 	f.waitUntilArchived()
@@ -76,7 +92,7 @@ func TestArchiveOfAStandbyIsOnlyAsCompleteAsTheStandby(t *testing.T) {
 		response, err := standbyClient.Get(t.Context(), "first", clientv3.WithSerializable())
 		return err == nil && response.Count == 1
 	})
-	f.startRecording()
+	stopRecording := f.startRecording()
 	copied := f.putKey("second", "")
 	f.waitUntilArchived()
 	require.Equal(t, copied, f.extractRevision(backup.Point{}))
@@ -91,4 +107,21 @@ func TestArchiveOfAStandbyIsOnlyAsCompleteAsTheStandby(t *testing.T) {
 	require.Greater(t, f.getMetric("levee_backup_age_seconds"), 2.0)
 	_, _, err = extractPoint(t, f.options.Store, backup.Point{Time: stalledTime.Add(time.Second)})
 	require.ErrorIs(t, err, backup.ErrNotArchived)
+
+	// A promotion makes no earlier time complete, whether or not the command runs meanwhile.
+	stopRecording()
+	unobservedPath := t.TempDir()
+	require.NoError(t, os.CopyFS(unobservedPath, os.DirFS(f.path)))
+	stopRecording = f.startRecordingWithoutWaiting()
+	_, err = follow.ForcePromotion(t.Context(), f.options.Cluster, t.Output())
+	require.NoError(t, err)
+	for range 2 {
+		f.waitUntilArchived()
+		_, _, err = extractPoint(t, f.options.Store, backup.Point{Time: stalledTime.Add(time.Second)})
+		require.ErrorIs(t, err, backup.ErrNotArchived)
+		stopRecording()
+		f.options.Store, err = objectstore.Open(unobservedPath, "")
+		require.NoError(t, err)
+		stopRecording = f.startRecording()
+	}
 }

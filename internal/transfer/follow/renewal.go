@@ -34,7 +34,10 @@ func (s *source) readCompleteRevision(ctx context.Context) (result CompleteRevis
 		if err != nil {
 			return result, err
 		} else if copiedTime := time.UnixMicro(int64(status.CompleteMicroseconds)); status.Phase.IsFollowing() && copiedTime.Before(result.Time) {
-			result.Time, result.IsStandby = copiedTime, true
+			result.Time = copiedTime
+		}
+		if result.IsStandby = status.Phase.IsFollowing(); result.IsStandby {
+			s.wasFollowing.Store(true)
 		}
 	}
 	result.Revision, err = s.readRevision(ctx)

@@ -23,8 +23,8 @@ var lowestKey = []byte{0}
 type source struct {
 	*connection
 	isLevee bool
-	// wasFollowing means that the cluster was a standby at identifySource.
-	wasFollowing bool
+	// wasFollowing means that the cluster was a standby at identifySource or at a readCompleteRevision.
+	wasFollowing atomic.Bool
 	// historyID is the expected one of a Levee source, and zero for etcd.
 	historyID atomic.Uint64
 	// knownRevision is a revision that the source has had.
@@ -43,7 +43,8 @@ func identifySource(ctx context.Context, c *connection) (*source, error) {
 		}
 		return true, err
 	})
-	s := &source{connection: c, isLevee: isLevee, wasFollowing: followStatus.Phase.IsFollowing()}
+	s := &source{connection: c, isLevee: isLevee}
+	s.wasFollowing.Store(followStatus.Phase.IsFollowing())
 	if err == nil && isLevee {
 		err = s.adoptHistoryID(ctx)
 	}
