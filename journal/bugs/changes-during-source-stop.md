@@ -12,7 +12,7 @@ After SIGTERM, etcd refuses new calls but answers those that have begun. The cut
 
 **Cost.** Three calls to the source every 20 ms during the stop, and 64 idle calls for each endpoint.
 
-**What remains.** A change just before SIGKILL, or before a stop of one member after another costs etcd its quorum. etcd acknowledges it without a message to any other client, and nothing answers afterwards. Only prevention or etcd's disks could help, and its source (3.5.21, 3.7.4) offers no prevention that an abort can undo:
+**What remains.** A change just before SIGKILL, or before a stop of one member after another costs etcd its quorum. etcd acknowledges it without a message to any other client, and nothing answers afterwards. Only prevention or etcd's disks could help, and its source (3.7.4) offers no prevention that an abort can undo:
 
 | Idea | Why it fails |
 |---|---|
