@@ -12,7 +12,7 @@ The set restarts at every revision that the member cannot read or that has no ev
 **Rejected.** A progress notification after each compaction. clientv3 passes every one to its caller, and no other response moves the resume revision. Its own packages ignore them,
 but a program that takes any response for a change, or reads `Events[0]`, would go wrong in plain use.
 
-**Cost.** One more scan of the compacted events' keys, 200 KiB, and a physical compaction that starts up to 250 ms plus that scan later. Unlike etcd, such a new watch from a compacted revision above 1 is accepted.
+**Cost.** One more scan of the compacted events' keys (0.4 s per million random keys, in one run), 200 KiB, and a physical compaction that starts up to 250 ms plus that scan later. Unlike etcd, such a new watch from a compacted revision above 1 is accepted.
 
 **Open.** The set is lost in a restart, and a snapshot does not carry it. Storing it needs a new format.
 

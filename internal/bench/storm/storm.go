@@ -87,8 +87,9 @@ type stormRun struct {
 	// follower is nil unless options.FollowerStopDuration is set.
 	follower *stoppedFollower
 	report   *Report
-	// compactedViewCount is set by startFromSavedViews.
-	compactedViewCount int
+	// viewRevisions, by controller, and viewCompactionRevision are set by startFromSavedViews.
+	viewRevisions          []int64
+	viewCompactionRevision int64
 	// prober is nil unless the storm has tenants.
 	prober *tenantProber
 }

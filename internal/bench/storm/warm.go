@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"levee.example/levee/internal/bench/clients"
+	"levee.example/levee/internal/bench/history"
+	"levee.example/levee/internal/bench/workload"
 )
 
 // keyFormattingTimePerObject covers the controllers' table of keys.
@@ -19,6 +21,8 @@ type WarmResult struct {
 	// CompactedViewCount checkpoints were older than the compaction revision, and ResynchronizationCount differences were requested.
 	CompactedViewCount     int `json:"compacted_views"`
 	ResynchronizationCount int `json:"resynchronizations"`
+	// OutdatedViewCount of the compacted checkpoints have a compacted change in their range. A member may let the others resume their watches.
+	OutdatedViewCount int `json:"outdated_views"`
 	// FullListBytes is the size of the values in all controllers' ranges, and WireFraction the part of it that their lists and watches received.
 	FullListBytes int64   `json:"full_list_bytes"`
 	WireFraction  float64 `json:"wire_fraction"`
@@ -51,11 +55,8 @@ func (r *stormRun) startFromSavedViews(ctx context.Context) (startTime time.Dura
 		if saved, err = clients.CallService[clients.SavedViews](ctx, r.lister, "SaveViews", r.config); err != nil {
 			return err
 		}
-		slices.Sort(saved.Revisions)
-		// A watch starts one above its view's revision, and may start at the compaction revision.
-		oldestRetained := saved.Revisions[len(saved.Revisions)/2]
-		r.compactedViewCount, _ = slices.BinarySearch(saved.Revisions, oldestRetained-1)
-		_, err = clients.CallService[clients.None](ctx, r.writer, "CompactHistory", oldestRetained)
+		r.viewRevisions, r.viewCompactionRevision = saved.Revisions, slices.Sorted(slices.Values(saved.Revisions))[len(saved.Revisions)/2]
+		_, err = clients.CallService[clients.None](ctx, r.writer, "CompactHistory", r.viewCompactionRevision)
 		return err
 	}); err != nil {
 		return 0, fmt.Errorf("save the views: %w", err)
@@ -71,8 +72,15 @@ func (r *stormRun) addWarmResult() {
 		return
 	}
 	storm, valueSizes := r.report.Storm, r.collectValueSizes()
-	warm := WarmResult{CompactedViewCount: r.compactedViewCount, ResynchronizationCount: r.findSample(r.rounds[0].endTime).controllers.ResynchronizationCount}
-	for _, controller := range r.options.Traffic.GenerateControllers() {
+	warm := WarmResult{ResynchronizationCount: r.findSample(r.rounds[0].endTime).controllers.ResynchronizationCount}
+	for index, controller := range r.options.Traffic.GenerateControllers() {
+		// A watch starts one above its view's revision, and may start at the compaction revision.
+		if startRevision := r.viewRevisions[index] + 1; startRevision < r.viewCompactionRevision {
+			warm.CompactedViewCount++
+			if r.hasCompactedWrite(controller[0].Range, startRevision) {
+				warm.OutdatedViewCount++
+			}
+		}
 		for _, sizeBytes := range valueSizes[controller[0].Range.First:controller[0].Range.End] {
 			warm.FullListBytes += int64(sizeBytes)
 		}
@@ -81,7 +89,15 @@ func (r *stormRun) addWarmResult() {
 	storm.Warm = warm
 	r.report.Parameters = append(r.report.Parameters, fmt.Sprintf("saved views of up to %s (%d compacted; %.2f%% of the bytes of full lists received)",
 		r.options.Traffic.MaxViewAge, warm.CompactedViewCount, 100*warm.WireFraction))
-	if warm.ResynchronizationCount < warm.CompactedViewCount {
-		r.report.addInvalidReason("only %d of %d compacted views requested their difference", warm.ResynchronizationCount, warm.CompactedViewCount)
+	if warm.ResynchronizationCount < warm.OutdatedViewCount {
+		r.report.addInvalidReason("only %d of %d outdated views requested their difference", warm.ResynchronizationCount, warm.OutdatedViewCount)
 	}
+}
+
+// hasCompactedWrite reports whether keys have changed from startRevision through r.viewCompactionRevision.
+func (r *stormRun) hasCompactedWrite(keys workload.KeyRange, startRevision int64) bool {
+	return slices.ContainsFunc(r.run.Writes, func(write history.Write) bool {
+		return write.Outcome == history.OutcomeApplied && write.Revision >= startRevision && write.Revision <= r.viewCompactionRevision &&
+			int(write.KeyIndex) >= keys.First && int(write.KeyIndex) < keys.End
+	})
 }

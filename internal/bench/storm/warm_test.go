@@ -12,8 +12,11 @@ func TestWarmStorm(t *testing.T) {
 	options.Traffic.MaxViewAge, options.Traffic.ControllerCount = 500*time.Millisecond, 8
 	report, err := RunStorm(t.Context(), options)
 	requireCorrectRun(t, report, err)
-	require.Positive(t, report.Storm.Warm.CompactedViewCount)
-	require.Equal(t, report.Storm.Warm.CompactedViewCount, report.Storm.Warm.ResynchronizationCount)
+	warm := report.Storm.Warm
+	require.Positive(t, warm.OutdatedViewCount)
+	// A compacted view of an unchanged range needs its difference only if the member cannot prove that.
+	require.GreaterOrEqual(t, warm.ResynchronizationCount, warm.OutdatedViewCount)
+	require.LessOrEqual(t, warm.ResynchronizationCount, warm.CompactedViewCount)
 	require.Zero(t, report.RelistCount)
 	require.Less(t, report.Storm.ListWireBytes, report.Storm.Warm.FullListBytes/2)
 }
