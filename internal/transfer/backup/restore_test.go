@@ -121,7 +121,7 @@ func TestTimeExcludesLaterWritesAndUnobservedIntervals(t *testing.T) {
 	f.requireRevisionAt(times[2], revisions[2])
 	afterRestart := time.Now()
 	f.waitUntilArchived()
-	require.Equal(t, last, f.extractRevision(backup.Point{Time: afterRestart}))
+	f.requireRevisionAt(afterRestart, last)
 }
 
 func addTenant(t *testing.T, client *clientv3.Client) {
