@@ -35,7 +35,7 @@ type operation struct {
 	rangeEnd []byte        // DeleteRange
 
 	lease mvcc.LeaseID // Put
-	// The encoded value of a Put is at valueOffset from the command's first byte.
+	// The encoded value of a Put is at valueOffset from the command's first byte. With flagIgnoreValue, these are 0.
 	valueOffset, encodedValueSizeBytes, valueSizeBytes int
 	valueChecksum                                      uint32
 
@@ -87,7 +87,9 @@ func (d *decoder) readOperation(o *operation, impliedKey []byte) {
 	case operationPut:
 		o.key = d.readKey(impliedKey)
 		o.lease = mvcc.LeaseID(d.readSigned())
-		if !o.hasFlag(flagIgnoreValue) {
+		if o.hasFlag(flagIgnoreValue) {
+			o.valueOffset, o.encodedValueSizeBytes, o.valueSizeBytes, o.valueChecksum = 0, 0, 0, 0
+		} else {
 			d.readValue(o)
 		}
 	case operationDeleteRange:
