@@ -14,8 +14,7 @@ const (
 	minPressureWindowCount = 12
 	// minPressureBacklogBytes keeps a small budget from throttling bursts that are harmless on disk.
 	minPressureBacklogBytes = 256 << 20
-	// Back-pressure starts at this many runs, and is complete at twice that.
-	minPressureRunCount = 24
+	minPressureRunCount     = valuestore.MinPressureRunCount
 	// Back-pressure starts at this fill of level 0, and is complete at twice that. It must use
 	// Pebble's own measure: on any other, writes could wait for a compaction that is never scheduled.
 	minPressureLevel0Percent = 300

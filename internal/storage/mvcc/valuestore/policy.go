@@ -26,6 +26,9 @@ const (
 	fullDiskRewriteFraction = 1.0 / 24
 )
 
+// MinPressureRunCount is the number of runs above which back-pressure delays writes, if CanReduceRunCount. It is complete at twice that.
+const MinPressureRunCount = 24
+
 // Conditions is what the choice of a merge depends on, apart from the runs.
 type Conditions struct {
 	// WorkingSpaceBytes is the disk space that a merge may take before it frees any.
@@ -95,9 +98,10 @@ func chooseTask(runs []*run, conditions Conditions) (_ task, isDue bool) {
 func hasManyRuns(runs []*run) bool { return measureRuns(runs...).RunCount > maxLazyRunCount }
 
 // chooseUrgentTask reduces a number of runs that would soon delay the writes. Steady compaction
-// always leaves some file to rewrite, so this precedes the rewrites, unless the disk needs their space.
+// always leaves some file to rewrite, so this precedes the rewrites. On a nearly full disk, which
+// needs their space, it precedes them only above MinPressureRunCount.
 func chooseUrgentTask(runs []*run, conditions Conditions) (_ task, isDue bool) {
-	if !hasManyRuns(runs) || conditions.IsDiskNearlyFull {
+	if !hasManyRuns(runs) || conditions.IsDiskNearlyFull && measureRuns(runs...).RunCount <= MinPressureRunCount {
 		return task{}, false
 	}
 	return chooseRunCountTask(runs, 0, conditions)
