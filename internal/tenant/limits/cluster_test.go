@@ -221,3 +221,12 @@ func TestOverwritesOfAFullPrefixDoNotWaitForEachOther(t *testing.T) {
 		return err == nil && after.Header.Revision == before.Header.Revision+pairCount
 	}, 30*time.Second, 10*time.Millisecond)
 }
+
+func TestPutThatKeepsItsValueAddsNothingToThePrefix(t *testing.T) {
+	t.Parallel()
+	client := membertest.StartCluster(t, 1)[0].NewClient()
+	setLimits(t, client, 1)
+	require.NoError(t, putPair(t.Context(), client, 0))
+	largePut, keepingPut := clientv3.OpPut("/other", strings.Repeat("v", 3*pairBytes)), clientv3.OpPut(formatKey(0), "", clientv3.WithIgnoreValue())
+	require.NoError(t, getError(client.Txn(t.Context()).Then(largePut, keepingPut).Commit()))
+}

@@ -30,7 +30,7 @@ func TestMeterDoesNotReadAllEventsOfALargeDeletion(t *testing.T) {
 			for _, prefix := range prefixes {
 				tenants[prefix] = &tenant.Tenant{Settings: tenant.Settings{Name: prefix, Prefix: []byte(prefix)}}
 			}
-			meter, accounts := newStorageMeter(f.Store, admission.NewScheduler(1)), newAccountSet(&tenants, &accountSet{})
+			meter, accounts := newStorageMeter(f.Store, admission.NewScheduler(1), func() bool { return false }), newAccountSet(&tenants, &accountSet{})
 			defer func() { meter.pin.Release() }()
 			require.NoError(t, meter.advanceRevision(t.Context(), accounts))
 			f.Put("z/0", "before")

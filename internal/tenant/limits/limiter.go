@@ -36,6 +36,8 @@ type Cluster struct {
 	WaitLinearizable func(context.Context) error
 	// ResolveProposals returns nil when each command of this process whose call has ended is in the store, or never will be.
 	ResolveProposals func(context.Context) error
+	// IsFollowing reports whether the cluster is a standby. It turns false only after the store has every copied write.
+	IsFollowing func() bool
 }
 
 // Limiter is safe for concurrent use. A name that is not that of a tenant has only the limits of the prefixes that it writes to.
@@ -75,7 +77,7 @@ type counters struct {
 
 // NewLimiter returns a Limiter for the tenants of registry, which mirrors store. The caller must run MeasureStorage.
 func NewLimiter(registry *tenant.Registry, store *mvcc.Store, scheduler *admission.Scheduler, cluster Cluster) *Limiter {
-	l := &Limiter{cluster: cluster, registry: registry, meter: newStorageMeter(store, scheduler), watchers: watcherCounts{byName: map[string]int64{}}}
+	l := &Limiter{cluster: cluster, registry: registry, meter: newStorageMeter(store, scheduler, cluster.IsFollowing), watchers: watcherCounts{byName: map[string]int64{}}}
 	l.accounts.Store(&accountSet{})
 	return l
 }

@@ -34,6 +34,8 @@ type prefixSizes struct {
 	revision    mvcc.Revision
 	// growthCount is that of revision, or an earlier one.
 	growthCount tenant.GrowthCount
+	// isGrowthCounted means that apply adds each Put after revision to the count. It does not before version.Format5, or on a standby.
+	isGrowthCounted bool
 	// reservedBytes bounds what this member's writes add after that revision. finishedBytes is the part that is applied, or never will be.
 	reservedBytes, finishedBytes int64
 }

@@ -64,7 +64,11 @@ func (l *Limiter) ReserveGrowth(ctx context.Context, client budget.ClientID, req
 		if len(accounts.byPrefix) == 0 {
 			return nil, l.newQuotaCheck(accounts, nil), nil
 		}
-		if growth = accounts.computeGrowth(request, getPutSizeBytes); len(growth) == 0 || growth.tryReserve(false) {
+		growth = accounts.computeGrowth(request, getPutSizeBytes)
+		if err := l.measureUncountedWrites(ctx, growth); err != nil {
+			return nil, tenant.QuotaCheck{}, err
+		}
+		if len(growth) == 0 || growth.tryReserve(false) {
 			return growth, l.newQuotaCheck(accounts, growth), nil
 		}
 		if isOverwrite, err := l.isGuardedOverwrite(ctx, client, request, accounts); isOverwrite || err != nil {
@@ -82,14 +86,25 @@ func (l *Limiter) ReserveGrowth(ctx context.Context, client budget.ClientID, req
 	}
 }
 
-// newQuotaCheck lets each prefix of growth grow by the space that its last measurement has left.
+// measureUncountedWrites brings the prefixes of growth to the store's revision, unless apply counts all that their measurements lack.
+func (l *Limiter) measureUncountedWrites(ctx context.Context, growth Growth) error {
+	for owner := range growth {
+		if sizes := owner.storage.getSizes(); sizes.isMeasured && !sizes.isGrowthCounted {
+			revision, _ := l.meter.store.GetRevisions()
+			return l.meter.waitForRevision(ctx, revision, l.getAccounts)
+		}
+	}
+	return nil
+}
+
+// newQuotaCheck lets each prefix of growth grow by the space that its last measurement has left, unless uncounted writes can follow that.
 func (l *Limiter) newQuotaCheck(accounts *accountSet, growth Growth) tenant.QuotaCheck {
 	check := tenant.QuotaCheck{QuotaVersion: accounts.quotaVersion}
-	if len(growth) == 0 || l.meter.store.GetFormat() < version.Format5 {
-		return check
-	}
 	for owner := range growth {
 		sizes := owner.storage.getSizes()
+		if !sizes.isGrowthCounted {
+			continue
+		}
 		sizes.growthCount.Bytes += uint64(max(owner.QuotaBytes-sizes.storedBytes, 0))
 		check.Allowances = append(check.Allowances, tenant.Allowance{Name: owner.Name, GrowthCount: sizes.growthCount})
 	}

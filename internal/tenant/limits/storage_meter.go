@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/storage/mvcc"
@@ -27,6 +28,8 @@ const (
 type storageMeter struct {
 	store     *mvcc.Store
 	scheduler *admission.Scheduler
+	// isFollowing is Cluster.IsFollowing.
+	isFollowing func() bool
 	// lock protects the fields below, and prefixSizes.storedBytes against other writers.
 	lock *semaphore.Weighted
 	// revision is 0 if the prefixes must be counted again. Otherwise pin keeps the later events readable.
@@ -36,8 +39,8 @@ type storageMeter struct {
 	storeGeneration uint32
 }
 
-func newStorageMeter(store *mvcc.Store, scheduler *admission.Scheduler) *storageMeter {
-	return &storageMeter{store: store, scheduler: scheduler, lock: semaphore.NewWeighted(1)}
+func newStorageMeter(store *mvcc.Store, scheduler *admission.Scheduler, isFollowing func() bool) *storageMeter {
+	return &storageMeter{store: store, scheduler: scheduler, isFollowing: isFollowing, lock: semaphore.NewWeighted(1)}
 }
 
 // MeasureStorage calls UpdateStoredSizes periodically, until ctx ends.
@@ -63,6 +66,22 @@ func (m *storageMeter) updateSizes(ctx context.Context, getAccounts func() *acco
 		return nil, err
 	}
 	defer m.lock.Release(1)
+	return m.updateSizesLocked(ctx, getAccounts)
+}
+
+// waitForRevision is updateSizes, unless the sizes are those of minRevision or later. Concurrent callers so share a measurement.
+func (m *storageMeter) waitForRevision(ctx context.Context, minRevision mvcc.Revision, getAccounts func() *accountSet) (err error) {
+	if err := m.lock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer m.lock.Release(1)
+	if m.revision < minRevision {
+		_, err = m.updateSizesLocked(ctx, getAccounts)
+	}
+	return err
+}
+
+func (m *storageMeter) updateSizesLocked(ctx context.Context, getAccounts func() *accountSet) (*accountSet, error) {
 	for {
 		accounts := getAccounts()
 		if len(accounts.byPrefix) == 0 {
@@ -79,10 +98,12 @@ func (m *storageMeter) updateSizes(ctx context.Context, getAccounts func() *acco
 
 // advanceRevision changes nothing if it fails.
 func (m *storageMeter) advanceRevision(ctx context.Context, accounts *accountSet) error {
-	// These copies precede the revision, which therefore includes the writes of their finishedBytes and their growthCount.
+	// These copies precede the revision, which therefore includes the writes of their finishedBytes and their growthCount, and all uncounted ones.
+	isGrowthCounted := m.store.GetFormat() >= version.Format5 && !m.isFollowing()
 	sizes := make(map[*account]*prefixSizes, len(accounts.byPrefix))
 	for _, owner := range accounts.byPrefix {
 		sizes[owner] = new(owner.storage.getSizes())
+		sizes[owner].isGrowthCounted = isGrowthCounted
 		if err := m.updateGrowthCount(owner, sizes[owner]); err != nil {
 			return err
 		}
@@ -137,7 +158,7 @@ func (u *prefixUsage) recordMeasurement(revision mvcc.Revision, sizes *prefixSiz
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.prefixSizes = prefixSizes{
-		isMeasured: true, storedBytes: sizes.storedBytes, revision: revision, growthCount: sizes.growthCount,
+		isMeasured: true, storedBytes: sizes.storedBytes, revision: revision, growthCount: sizes.growthCount, isGrowthCounted: sizes.isGrowthCounted,
 		reservedBytes: u.reservedBytes - sizes.finishedBytes, finishedBytes: u.finishedBytes - sizes.finishedBytes,
 	}
 }
