@@ -6,3 +6,5 @@
 - **Fix.** A leader starts no automatic transfer while no majority answers it. It steps down, and the others elect among all voters.
 - **Cost.** Such a leader can stay for up to one election timeout longer.
 - **Test.** `TestWritesResumeInTimeAfterThreeLinkFaults`.
+
+With this fix and the [announced step-down](silence-after-a-step-down.md), 1 of 8,000 new schedules still missed the target, with 3.7 s. `TestWritesResumeInTimeAfterTwoFullDisksAndALossyLink` is expected to fail.

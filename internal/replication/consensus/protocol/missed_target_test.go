@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // A seed gives the same schedule in every run, but any change of the protocol alters it. These seeds have once failed.
@@ -41,5 +43,13 @@ func TestFollowersDoNotWaitForTheSilenceOfALeaderThatHasSteppedDown(t *testing.T
 		s.routeIf(routeDrop, func(_, to *machine, _ Message) bool { return to == m[0] })
 		s.waitUntil("the leader has stepped down", func() bool { return !m[0].isLeader() })
 		s.check(s.runUntil(minSilenceTicks*tickTime/2, func() bool { return m[1].isLeader() || m[2].isLeader() }), "no other voter leads")
+	})
+}
+
+// A pass shows no fix, because the schedule of the seed may have changed.
+func TestWritesResumeInTimeAfterTwoFullDisksAndALossyLink(t *testing.T) {
+	t.Parallel()
+	expectedfailure.RunIntermittent(t, `writes have resumed \d+ ms after|writes have normal latency`, func(t *testing.T) {
+		require.NoError(t, simulateOverlappingFaults(205335, 5))
 	})
 }
