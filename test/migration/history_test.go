@@ -100,7 +100,10 @@ func TestFollowerRefusesAnEtcdThatWentBackWithTheSameLastWrites(t *testing.T) {
 	require.True(t, follower.waitForLine("history does not continue the copied one|at revision 19"))
 	require.Equal(t, expected, m.readTargetKeys())
 	require.Error(t, follower.waitForExit())
-	require.False(t, m.startCommand().waitForLine("following the source"), "the command follows another history")
+	next := m.startCommand()
+	require.True(t, next.waitForLine("the target differs from the source at revision 18|following the source"))
+	require.Eventually(t, next.hasExited, waitTimeout, pollInterval, "the command follows another history")
+	require.Equal(t, expected, m.readTargetKeys())
 }
 
 func TestFollowerRefusesAnEtcdThatWasRestoredWithABump(t *testing.T) {

@@ -28,14 +28,15 @@ func (s *Server) handleFollowRequest(ctx context.Context, encoded *wrapperspb.By
 	case request.Action == changes.ReadAuth:
 		return s.readAuthDump(ctx)
 	case request.Action == changes.ReadDiskSpace:
-		response := wrapperspb.Int64(s.GetDiskUsage().AvailableBytes)
-		return func() (proto.Message, error) { return response, nil }, nil
+		return newLimitBuilder(s.GetDiskUsage().AvailableBytes), nil
+	case request.Action == changes.ReadRequestLimit && s.Store.GetFormat() < version.Format5:
+		return newLimitBuilder(0), nil
 	case request.Action == changes.ReadRequestLimit:
-		response := &wrapperspb.Int64Value{}
-		if s.Store.GetFormat() >= version.Format5 {
-			response.Value = int64(s.MaxRequestBytes)
-		}
-		return func() (proto.Message, error) { return response, nil }, nil
+		return newLimitBuilder(int64(s.MaxRequestBytes)), nil
+	case request.Action == changes.ReadLeaseLimit:
+		return newLimitBuilder(s.Executor.GetMaxCopiedLeaseCount()), nil
+	case request.Action == changes.ReadKeyLimit:
+		return newLimitBuilder(s.Executor.GetMaxCopiedKeyBytes()), nil
 	default:
 		result, err = s.Executor.ExecuteFollowRequest(ctx, request)
 	}
@@ -45,6 +46,10 @@ func (s *Server) handleFollowRequest(ctx context.Context, encoded *wrapperspb.By
 		return nil, status.Errorf(codes.FailedPrecondition, "levee: %v", err)
 	}
 	return func() (proto.Message, error) { return wrapperspb.Bytes(result.Encode()), nil }, err
+}
+
+func newLimitBuilder(limit int64) buildFunction {
+	return func() (proto.Message, error) { return wrapperspb.Int64(limit), nil }
 }
 
 func (s *Server) readAuthDump(ctx context.Context) (buildFunction, error) {

@@ -69,7 +69,7 @@ func (g phaseGuard) checkRequest(request any) error {
 	case pb.Cluster_MemberList_FullMethodName:
 		// This is the request of AutoSyncInterval, whose client would then drop the endpoints of the serving cluster.
 		if list, _ := request.(*pb.MemberListRequest); list.GetLinearizable() && refusal != nil && g.server.isClientOfAnotherCluster(g.caller) {
-			return status.Errorf(codes.Unavailable, "levee: %v; `etcdctl member list --consistency s` lists its members", refusal)
+			return status.Errorf(codes.Unavailable, "levee: %v; `etcdctl member list --consistency s` lists its members; give their URLs in --endpoints instead of --cluster", refusal)
 		}
 		return nil
 	case tenant.ListMethodName, tenant.LeaseOwnersMethodName:

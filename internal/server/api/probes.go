@@ -18,6 +18,12 @@ import (
 
 const probeTimeout = 5 * time.Second
 
+// followingExclusion is the value of the parameter "exclude" that ignores a followingError. etcd has no such check, so no report lists it.
+const followingExclusion = "following"
+
+// followingError is the failure of a member that would be ready if its cluster did not follow another.
+type followingError struct{ error }
+
 // check is one named condition of a probe.
 type check struct {
 	name string
@@ -55,7 +61,7 @@ func newProbeHandler(checks []check) http.HandlerFunc {
 		for _, check := range checks {
 			if slices.Contains(query["exclude"], check.name) {
 				fmt.Fprintf(&report, "[+]%s excluded: ok\n", check.name)
-			} else if err := check.run(ctx); err != nil {
+			} else if err := check.run(ctx); err != nil && !isExcludedStandbyFailure(err, query["exclude"]) {
 				fmt.Fprintf(&report, "[-]%s failed: %v\n", check.name, err)
 				hasFailed = true
 			} else {
@@ -74,6 +80,12 @@ func newProbeHandler(checks []check) http.HandlerFunc {
 			_, _ = fmt.Fprintln(writer, "ok")
 		}
 	}
+}
+
+// isExcludedStandbyFailure reports whether err says only that the cluster follows another, and exclusions allows that.
+func isExcludedStandbyFailure(err error, exclusions []string) bool {
+	_, isFollowing := errors.AsType[followingError](err)
+	return isFollowing && slices.Contains(exclusions, followingExclusion)
 }
 
 func (s *Server) serveHealth(writer http.ResponseWriter, request *http.Request) {
@@ -116,7 +128,11 @@ func (s *Server) checkSerializableRead(context.Context) error {
 }
 
 func (s *Server) checkLinearizableRead(ctx context.Context) error {
-	return errors.Join(s.checkQuorum(ctx), s.checkNotFollowing())
+	quorumErr, standbyErr := s.checkQuorum(ctx), s.checkNotFollowing()
+	if quorumErr == nil && standbyErr != nil {
+		return followingError{standbyErr}
+	}
+	return errors.Join(quorumErr, standbyErr)
 }
 
 func (s *Server) checkQuorum(ctx context.Context) error {

@@ -42,6 +42,9 @@ const (
 	ReadDiskSpace Action = 9
 	// ReadRequestLimit is like ReadDiskSpace, for the member's --max-request-bytes. The result is zero until StagePut and StageAuth are allowed.
 	ReadRequestLimit Action = 10
+	// ReadLeaseLimit and ReadKeyLimit are like ReadDiskSpace, for the number of leases and the bytes of a key that the smallest memory budget allows.
+	ReadLeaseLimit Action = 11
+	ReadKeyLimit   Action = 12
 )
 
 // NeedsFormat5 reports whether members of release 0.4.0 cannot decode a.
@@ -72,7 +75,7 @@ func (r Request) AppendTo(buffer []byte) []byte {
 // DecodeRequest is the inverse of Request.AppendTo. The result's Batch is a suffix of encoded.
 func DecodeRequest(encoded []byte) (request Request, _ error) {
 	sizeBytes, err := binary.Decode(encoded, binary.BigEndian, &request.Header)
-	if err != nil || request.Action > ReadRequestLimit {
+	if err != nil || request.Action > ReadKeyLimit {
 		return Request{}, fmt.Errorf("%w: the request has %d bytes and action %d", ErrMalformed, len(encoded), request.Action)
 	}
 	request.Batch = encoded[sizeBytes:]

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 )
 
@@ -105,19 +104,4 @@ func (c *copier) checkEtcdNotRestored(file *etcdfile.File) error {
 		return fmt.Errorf("%w: it was restored with --bump-revision to revision %d, and the target has revision %d", ErrHistoryDiverged, bumpedRevision, c.lastRevision)
 	}
 	return err
-}
-
-// recordHistoryID requires a target that is known to continue the source's history. One below format version 5 records nothing.
-func (c *copier) recordHistoryID(ctx context.Context) error {
-	historyID := c.source.historyID.Load()
-	if historyID == c.status.SourceHistoryID {
-		return nil
-	}
-	if _, err := c.target.executeRequest(ctx, changes.Request{Header: changes.Header{Action: changes.CheckCutover}}); err != nil {
-		return context.Cause(ctx)
-	}
-	if err := c.batcher.AddChange(ctx, changes.Change{Kind: changes.SetSourceHistory, Version: int64(historyID)}); err != nil {
-		return err
-	}
-	return c.batcher.Flush(ctx)
 }

@@ -38,8 +38,9 @@ type copier struct {
 	batcher   changes.Batcher
 	leases    *leaseCopier
 	directory string
-	// start sets feed.
-	feed *feed
+	// start sets feed and sourceHistory.
+	feed          *feed
+	sourceHistory historyBounds
 	// status is the target's answer to the last batch.
 	status changes.Status
 	// copiedRevision is status.Revision for the goroutine of renewUntilReplaced.
@@ -56,6 +57,8 @@ type copier struct {
 	nextRefreshTime     time.Time
 	// copiedTenants is the value of the session's last changes.SetTenants.
 	copiedTenants []byte
+	// snapshotTenants is nil, or the source's tenants, which its snapshot lacks.
+	snapshotTenants []byte
 }
 
 func newCopier(m *migration, status changes.Status) *copier {
@@ -105,6 +108,9 @@ func (c *copier) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.sourceHistory, err = c.source.readHistoryBounds(ctx); err != nil {
+		return err
+	}
 	// A reload copies the users and roles of whatever history the source has.
 	if err := c.compareAuth(ctx); c.lastRevision > 1 && err != nil && !errors.Is(err, ErrContentsDiffer) {
 		return err
@@ -121,6 +127,9 @@ func (c *copier) start(ctx context.Context) error {
 	}
 	if compacted > 0 || c.needsSnapshot || c.status.Phase == changes.Loading || !c.source.isLevee && sourceRevision-c.lastRevision > maxEtcdBacklogRevisionCount {
 		c.feed = startFeed(ctx, c.source, sourceRevision+1, c.directory, c.plan.TotalBytes)
+		if c.snapshotTenants, err = c.source.readTenants(ctx); err != nil {
+			return err
+		}
 		if err := c.readSnapshot(ctx, c.loadSnapshot); err != nil {
 			return err
 		}
@@ -271,13 +280,24 @@ func (c *copier) refresh(ctx context.Context) error {
 	if err := c.copyCompaction(ctx); err != nil {
 		return err
 	}
+	if err := c.advanceHistoryID(ctx); err != nil {
+		return err
+	}
+	isFenced, err := c.source.isFenced(ctx)
+	if err != nil {
+		return err
+	}
 	startTime := time.Now()
 	sourceRevision, err := c.leases.copyLeases(ctx, c.status.Revision)
 	if err != nil {
 		return err
 	}
 	c.nextRefreshTime = time.Now().Add(min(max(refreshInterval, refreshTimeDivisor*time.Since(startTime)), provisionalTTLSeconds*time.Second/2))
-	c.reporter.reportProgressf("at revision %d, lag %d revisions, %d leases", c.status.Revision, sourceRevision-c.status.Revision, len(c.leases.leases))
+	if isFenced {
+		c.reporter.reportProgressf("at revision %d, lag unknown: the source has a CORRUPT alarm, so another cluster may accept the writes in its place; if so, start a new standby of that cluster", c.status.Revision)
+	} else {
+		c.reporter.reportProgressf("at revision %d, lag %d revisions, %d leases", c.status.Revision, sourceRevision-c.status.Revision, len(c.leases.leases))
+	}
 	return c.batcher.Flush(ctx)
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -96,6 +97,17 @@ func (f fence) verify(ctx context.Context) error {
 		}
 	}
 	return f.checkEnforced(ctx)
+}
+
+// isFenced reports whether the source had a CORRUPT alarm at some time during the call. Unlike the call Alarm, it adds no entry to etcd's log.
+func (s *source) isFenced(ctx context.Context) (bool, error) {
+	return callUnary(ctx, s.connection, func(ctx context.Context, member *grpc.ClientConn) (bool, error) {
+		if _, err := readHeader(ctx, member, 0); err != nil {
+			return false, err
+		}
+		response, err := pb.NewMaintenanceClient(member).Status(ctx, &pb.StatusRequest{})
+		return slices.ContainsFunc(response.GetErrors(), func(text string) bool { return strings.Contains(text, pb.AlarmType_CORRUPT.String()) }), err
+	})
 }
 
 // checkEnforced returns errFenceRemoved if the source accepts writes. etcd 3.5 stops enforcing the alarm when a NOSPACE alarm changes.

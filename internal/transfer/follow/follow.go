@@ -147,6 +147,9 @@ func (m *migration) runSession(ctx context.Context, previous changes.Status, run
 			}
 			return run(ctx, c)
 		})
+		if errors.Is(err, ErrHistoryDiverged) {
+			return errors.Join(err, session{target: m.target, number: status.Session}.recordDivergence(ctx))
+		}
 		if m.needsSnapshot = errors.Is(err, errDeletionTooLarge); errors.Is(err, ErrHistoryIDChanged) {
 			if err := m.source.adoptHistoryID(ctx); err != nil {
 				return err

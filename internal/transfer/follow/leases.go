@@ -111,7 +111,7 @@ func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revisi
 		id := mvcc.LeaseID(status.ID)
 		lease := l.leases[id]
 		lease.removalRevision, lease.isListed = 0, true
-		if l.leases[id] = lease; !lease.isTTLCopied {
+		if l.leases[id] = lease; !lease.isTTLCopied || l.source.mayBeProvisional(lease.ttlSeconds) {
 			uncopiedIDs = append(uncopiedIDs, id)
 		} else {
 			copiedIDs = append(copiedIDs, id)
@@ -129,6 +129,11 @@ func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revisi
 		}
 	}
 	return sourceRevision, l.copyTTLs(ctx, append(uncopiedIDs, l.selectRecheckedLeases(copiedIDs)...))
+}
+
+// mayBeProvisional reports whether a TTL from the source can be the provisionalTTLSeconds of a standby. Its reader must keep reading it.
+func (s *source) mayBeProvisional(ttlSeconds int64) bool {
+	return s.wasFollowing.Load() && ttlSeconds == provisionalTTLSeconds
 }
 
 // selectRecheckedLeases returns the next recheckedLeaseCount of ids, in a cycle.

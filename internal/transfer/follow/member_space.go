@@ -30,6 +30,7 @@ type memberSpace struct {
 	endpoint       string
 	usage          *pb.StatusResponse
 	availableBytes int64
+	limits         targetLimits
 }
 
 // readMemberSpaces returns the reports of the members that answer at an endpoint or an advertised URL. There is at least one.
@@ -94,12 +95,16 @@ func (c *connection) readMemberSpace(ctx context.Context, member *grpc.ClientCon
 	if err != nil {
 		return memberSpace{}, err
 	}
+	limits, err := readTargetLimits(ctx, member)
+	if err != nil {
+		return memberSpace{}, err
+	}
 	availableBytes, err := readMemberLimit(ctx, member, changes.ReadDiskSpace)
 	if status.Code(err) == codes.InvalidArgument {
 		availableBytes, err = estimateAvailableBytes(usage), nil
 	}
 	index := slices.IndexFunc(c.clients, func(client *clientv3.Client) bool { return client.ActiveConnection() == member })
-	return memberSpace{endpoint: c.Endpoints[index], usage: usage, availableBytes: availableBytes}, err
+	return memberSpace{endpoint: c.Endpoints[index], usage: usage, availableBytes: availableBytes, limits: limits}, err
 }
 
 // readRequestLimit returns the value for changes.Batcher.RequestLimitBytes.

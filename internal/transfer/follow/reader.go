@@ -81,7 +81,7 @@ func (r *Reader) ReadLeaseTTLs(ctx context.Context, ids []mvcc.LeaseID) ([]int64
 
 // MayBeProvisional reports whether a result of ReadLeaseTTLs can be the one that a standby has until it has copied the lease's TTL.
 func (r *Reader) MayBeProvisional(ttlSeconds int64) bool {
-	return r.source.wasFollowing.Load() && ttlSeconds == provisionalTTLSeconds
+	return r.source.mayBeProvisional(ttlSeconds)
 }
 
 // ReadAuthStatus returns a status that differs after every change of a user or a role.

@@ -46,6 +46,9 @@ func (c *copier) reloadSnapshot(ctx context.Context, file snapshotFile) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkReloadLimits(ctx, file.File, members); err != nil {
+		return err
+	}
 	fitsBesideOldKeys, freeBytes, err := c.checkReloadSpace(ctx, file, members)
 	if err != nil {
 		return err
@@ -71,7 +74,8 @@ func (c *copier) reloadSnapshot(ctx context.Context, file snapshotFile) error {
 	}
 	// A compaction makes DiscardReload impossible.
 	if !fitsBesideOldKeys || deletionBytes > freeBytes/4 {
-		c.maxReloadCompaction = baseRevision
+		// The history that the source still has fits the quota.
+		c.maxReloadCompaction = max(file.CompactedRevision, c.status.FirstCompleteRevision, 1)
 	}
 	err = c.sendSnapshotEvents(ctx, file.File, loadedRevision)
 	if c.maxReloadCompaction = 0; err != nil {

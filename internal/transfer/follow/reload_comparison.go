@@ -12,12 +12,13 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 )
 
 // findReloadDeletions compares the target with the keys that file has at baseRevision. It returns ErrHistoryDiverged unless the target has
-// exactly the versions that precede its revision. It writes an event to deletions for each key whose deletion the source has compacted,
+// exactly the versions that precede its revision, and every later one can follow them. It writes an event to deletions for each key whose deletion the source has compacted,
 // and with includesReplacedKeys for each key that file replaces. deletionBytes is the sum of their estimateDiskBytes.
 func (c *copier) findReloadDeletions(ctx context.Context, file *etcdfile.File, baseRevision mvcc.Revision, includesReplacedKeys bool, deletions *spool) (deletionBytes int64, _ error) {
 	var sortErr error
@@ -31,12 +32,13 @@ func (c *copier) findReloadDeletions(ctx context.Context, file *etcdfile.File, b
 		})
 	})
 	defer stopSort()
-	loadedRevision := c.lastRevision
+	// A target that is loading lacks the earlier versions of the keys that it has yet to get.
+	loadedRevision, isComplete, rollbackEvidence := c.lastRevision, c.status.Phase != changes.Loading, c.findRollbackEvidence()
 	next, hasNext := readNext()
 	// skipKeys passes the keys of file below end, which the target lacks. A nil end is above all keys.
 	skipKeys := func(end []byte) error {
 		for ; hasNext && (end == nil || bytes.Compare(next.Key, end) < 0); next, hasNext = readNext() {
-			if !next.IsDeleted && next.Revision <= loadedRevision {
+			if !next.IsDeleted && (next.Revision <= loadedRevision || isComplete && next.CreateRevision <= loadedRevision) {
 				return newDivergenceError(int64(loadedRevision), describeKeyState(next), "no such key")
 			}
 		}
@@ -58,6 +60,10 @@ func (c *copier) findReloadDeletions(ctx context.Context, file *etcdfile.File, b
 			}
 			var isDeleted bool
 			switch {
+			case rollbackEvidence != "" && baseRevision > loadedRevision && (state.Revision == 0 || state.Revision > loadedRevision):
+				return fmt.Errorf("%w: %s, and it has compacted revision %d, so a reload could lose the only copy of %s", ErrHistoryDiverged, rollbackEvidence, loadedRevision, describeKey(keyValue))
+			case state.Revision > loadedRevision && isComplete && !mayFollowVersion(state, keyValue, loadedRevision):
+				return newDivergenceError(int64(loadedRevision), describeKeyState(state), describeKey(keyValue))
 			case state.Revision > loadedRevision:
 				isDeleted = includesReplacedKeys && state.Revision > loadedRevision+1
 			case state.Revision == 0 && baseRevision > loadedRevision:
@@ -78,9 +84,14 @@ func (c *copier) findReloadDeletions(ctx context.Context, file *etcdfile.File, b
 	return deletionBytes, skipKeys(nil)
 }
 
+// mayFollowVersion reports whether later can be an event in the history that had keyValue at loadedRevision.
+func mayFollowVersion(later snapshot.KeyState, keyValue *mvccpb.KeyValue, loadedRevision mvcc.Revision) bool {
+	return later.IsDeleted || later.CreateRevision > loadedRevision || int64(later.CreateRevision) == keyValue.CreateRevision && later.Version > keyValue.Version
+}
+
 func describeKeyState(state snapshot.KeyState) string {
 	if state.IsDeleted {
 		return fmt.Sprintf("no key %.200q", state.Key)
 	}
-	return fmt.Sprintf("key %.200q (mod_revision %d)", state.Key, state.Revision)
+	return fmt.Sprintf("key %.200q (create_revision %d, mod_revision %d, version %d)", state.Key, state.CreateRevision, state.Revision, state.Version)
 }

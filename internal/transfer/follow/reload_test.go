@@ -342,3 +342,30 @@ func TestStandbyIsPromotedAfterLosingAReloadThatReplacesItsData(t *testing.T) {
 		require.NoError(t, getError(follow.DiscardReload(t.Context(), p.options.Target, t.Output())))
 	})
 }
+
+func TestReloadNearTheQuotaKeepsTheHistoryThatTheSourceHas(t *testing.T) {
+	t.Parallel()
+	p := newClusterPair(t, membertest.StartCluster(t, 1)[0], membertest.StartCluster(t, 1, "--quota-backend-bytes=2600000")[0])
+	putRandomValues(t, p.sourceClient, "old/", 10, 1)
+	p.followUntil("following the source")
+	putRandomValues(t, p.sourceClient, "new/", 10, 2)
+	// The next command reloads, although the source has not compacted.
+	p.beginTargetSnapshot()
+	p.followUntil("following the source")
+	require.Equal(t, describeKeys(t, p.sourceClient, 2), describeKeys(t, p.targetClient, 2))
+}
+
+func TestReloadThatEndsWithoutItsSourceHasItsTenants(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	putKey(t, p.sourceClient, "first")
+	p.followUntil("following the source")
+	changeTenant(t, p.sourceClient, `{"name":"ci","prefix":"Y2kv","quota_bytes":100}`)
+	putKey(t, p.sourceClient, "ci/a")
+	p.compactSource(putKey(t, p.sourceClient, "ci/b"))
+	expected := listTenants(t, p.sourceClient)
+	p.options = p.getOptionsWithHook("loading the snapshot", p.source.Stop)
+	p.followUntil("following the source")
+	p.promoteTarget()
+	require.Equal(t, expected, listTenants(t, p.targetClient))
+}

@@ -54,11 +54,17 @@ type sourceReads struct {
 // readUntilCanceled ignores errors, which the copier's own reads report.
 func (r *sourceReads) readUntilCanceled(ctx context.Context, source *source) {
 	for wait.SleepFor(ctx, completenessInterval) == nil {
-		if read, err := source.readCompleteRevision(ctx); err == nil {
-			r.mutex.Lock()
-			r.pending, r.lastAnswerTime = append(r.pending[:min(len(r.pending), maxPendingReadCount-1)], read), time.Now()
-			r.mutex.Unlock()
+		read, err := source.readCompleteRevision(ctx)
+		if err != nil {
+			continue
 		}
+		// A fence precedes every write of the cluster that serves in the source's place.
+		isFenced, err := source.isFenced(ctx)
+		r.mutex.Lock()
+		if r.lastAnswerTime = time.Now(); err == nil && !isFenced {
+			r.pending = append(r.pending[:min(len(r.pending), maxPendingReadCount-1)], read)
+		}
+		r.mutex.Unlock()
 	}
 }
 

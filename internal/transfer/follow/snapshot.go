@@ -144,6 +144,15 @@ func (c *copier) beginSnapshot(ctx context.Context, file *etcdfile.File) error {
 	if err := c.copyAuth(ctx, file); err != nil {
 		return err
 	}
+	// A load that ends without its source gets no later tenants and no later record of the history.
+	if err := c.setTenants(ctx, c.snapshotTenants); err != nil {
+		return err
+	}
+	if c.source != nil {
+		if err := c.recordHistoryID(ctx); err != nil {
+			return err
+		}
+	}
 	return c.batcher.AddChange(ctx, changes.Change{Kind: changes.BeginSnapshot, Revision: file.CompactedRevision})
 }
 

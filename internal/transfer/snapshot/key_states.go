@@ -17,8 +17,10 @@ type KeyState struct {
 	Key       []byte
 	Revision  mvcc.Revision
 	IsDeleted bool
-	// Digest is the result of ComputeDigest for a Put.
-	Digest uint64
+	// The other fields describe a Put. Digest is the result of ComputeDigest.
+	Digest         uint64
+	CreateRevision mvcc.Revision
+	Version        int64
 }
 
 // sortedEvent is the value of a key's row in the sort. A later event has a greater encoding.
@@ -26,6 +28,9 @@ type sortedEvent struct {
 	Sequence  mvcc.Sequence
 	IsDeleted bool
 	Digest    uint64
+
+	CreateRevision mvcc.Revision
+	Version        int64
 }
 
 // ComputeDigest returns a hash of all fields of keyValue except the key.
@@ -47,14 +52,17 @@ func VisitKeyStates(ctx context.Context, file *etcdfile.File, revision mvcc.Revi
 		} else if _, err := binary.Decode(lastEvent, binary.BigEndian, &event); err != nil {
 			return err
 		}
-		return visit(KeyState{Key: lastKey, Revision: event.Sequence.Revision, IsDeleted: event.IsDeleted, Digest: event.Digest})
+		return visit(KeyState{Key: lastKey, Revision: event.Sequence.Revision, IsDeleted: event.IsDeleted, Digest: event.Digest, CreateRevision: event.CreateRevision, Version: event.Version})
 	}
 	err := sortRows(ctx, sortPath, memoryBytes, func(addRow rowFunc) error {
 		return file.VisitEvents(func(event etcdfile.Event) error {
 			if event.Sequence.Revision > revision || ctx.Err() != nil {
 				return ctx.Err()
 			}
-			encoded, err := binary.Append(nil, binary.BigEndian, sortedEvent{Sequence: event.Sequence, IsDeleted: event.IsDelete, Digest: ComputeDigest(event.KeyValue)})
+			encoded, err := binary.Append(nil, binary.BigEndian, sortedEvent{
+				Sequence: event.Sequence, IsDeleted: event.IsDelete, Digest: ComputeDigest(event.KeyValue),
+				CreateRevision: mvcc.Revision(event.KeyValue.CreateRevision), Version: event.KeyValue.Version,
+			})
 			if err != nil {
 				return err
 			}

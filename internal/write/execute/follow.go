@@ -97,13 +97,26 @@ func (e *Executor) proposeFollowRequest(ctx context.Context, request changes.Req
 	return result, err
 }
 
+func (e *Executor) getBatchBudgetBytes() int64 {
+	if e.getSmallestBudgetBytes == nil {
+		return budget.MinimumBytes
+	}
+	return e.getSmallestBudgetBytes()
+}
+
+// GetMaxCopiedLeaseCount returns the result of changes.ReadLeaseLimit.
+func (e *Executor) GetMaxCopiedLeaseCount() int64 {
+	return budget.GetMaxLeaseBytes(e.getBatchBudgetBytes()) / lease.TimerSizeBytes
+}
+
+// GetMaxCopiedKeyBytes returns the result of changes.ReadKeyLimit.
+func (e *Executor) GetMaxCopiedKeyBytes() int64 {
+	return e.getBatchBudgetBytes() / budget.BytesPerKeyByte
+}
+
 func (e *Executor) admitBatch(ctx context.Context, summary changes.Summary, sizeBytes int) error {
 	if format := e.store.GetFormat(); summary.NeedsFormat5 && format < version.Format5 {
 		return status.Errorf(codes.Unavailable, "levee: this member has applied format version %d, and the batch needs %d", format, version.Format5)
-	}
-	budgetBytes := int64(budget.MinimumBytes)
-	if e.getSmallestBudgetBytes != nil {
-		budgetBytes = e.getSmallestBudgetBytes()
 	}
 	addedLeaseCount := 0
 	for id, exists := range summary.LeaseExistence {
@@ -113,11 +126,11 @@ func (e *Executor) admitBatch(ctx context.Context, summary changes.Summary, size
 			addedLeaseCount--
 		}
 	}
-	leaseCount, maxLeaseCount := e.applier.GetLeaseCount()+addedLeaseCount, budget.GetMaxLeaseBytes(budgetBytes)/lease.TimerSizeBytes
+	leaseCount, maxLeaseCount := e.applier.GetLeaseCount()+addedLeaseCount, e.GetMaxCopiedLeaseCount()
 	if addedLeaseCount > 0 && int64(leaseCount) > maxLeaseCount {
 		return fmt.Errorf("%w: the smallest --memory-budget of a member allows %d, and the source needs up to %d", lease.ErrTooManyLeases, maxLeaseCount, leaseCount)
 	}
-	if maxBytes, neededBytes := budget.GetAuthStateBytes(budgetBytes), max(summary.AuthSizeBytes, summary.StagedAuthBytes/authDumpExpansionFactor); neededBytes > maxBytes {
+	if maxBytes, neededBytes := budget.GetAuthStateBytes(e.getBatchBudgetBytes()), max(summary.AuthSizeBytes, summary.StagedAuthBytes/authDumpExpansionFactor); neededBytes > maxBytes {
 		return status.Errorf(codes.ResourceExhausted, "levee: the source's users and roles need %d bytes, and the smallest --memory-budget of a member allows %d", neededBytes, maxBytes)
 	}
 	if summary.LargestPutKeyBytes == 0 {

@@ -1,0 +1,93 @@
+package migration
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/tools/expectedfailure"
+)
+
+// rollBackSource returns the source to the state before the key "lost", which the target has. It saves that state as a copy of the disk or as a snapshot.
+func (m etcdMigration) rollBackSource(usesSnapshot bool) {
+	member, savedPath := m.source.members[0], filepath.Join(m.t.TempDir(), "saved")
+	m.putSourceKeys("old", "updated")
+	if usesSnapshot {
+		require.NoError(m.t, startProcess(m.t, "etcdctl", "--endpoints", member.ClientURL, "snapshot", "save", savedPath).waitForExit())
+	} else {
+		m.restartSource(func(path string) error { return os.CopyFS(savedPath, os.DirFS(path)) })
+	}
+	m.putSourceKeys("new", "lost")
+	m.startUntil("following the source").kill()
+	m.restartSource(func(path string) error {
+		require.NoError(m.t, os.RemoveAll(path))
+		if !usesSnapshot {
+			return os.Rename(savedPath, path)
+		}
+		return startProcess(m.t, "etcdutl", "snapshot", "restore", savedPath, "--data-dir", path, "--name", member.Name,
+			"--initial-advertise-peer-urls", member.PeerURL, "--initial-cluster", member.Name+"="+member.PeerURL).waitForExit()
+	})
+}
+
+// advanceSourceIndex adds log entries without a revision.
+func (m etcdMigration) advanceSourceIndex() {
+	client := m.source.members[0].NewClient()
+	for range 100 {
+		require.NoError(m.t, getError(client.Delete(m.t.Context(), "absent")))
+	}
+}
+
+// requireRefusalAfterCompaction gives the source the keys that it would have after a deletion of "lost".
+func (m etcdMigration) requireRefusalAfterCompaction() {
+	require.NoError(m.t, getError(m.source.members[0].NewClient().Compact(m.t.Context(), m.putSourceKeys("other", "updated", "updated"))))
+	follower := m.startCommand()
+	require.True(m.t, follower.waitForLine("history does not continue the copied one|following the source"))
+	require.Equal(m.t, []string{"lost=new", "updated=old"}, m.readTargetKeys(), "the reload has deleted a write that the source has lost")
+	require.Error(m.t, follower.waitForExit())
+}
+
+func TestRefusedEtcdStaysRefusedAfterItsCompaction(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	m.rollBackSource(false)
+	require.Error(t, m.startCommand().waitForExit())
+	m.advanceSourceIndex()
+	m.requireRefusalAfterCompaction()
+}
+
+func TestReloadRefusesAnEtcdWhoseRaftIndexWentBack(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	m.advanceSourceIndex()
+	m.rollBackSource(true)
+	m.requireRefusalAfterCompaction()
+}
+
+func TestReloadRefusesAnEtcdThatWentBackWithoutATrace(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "the reload has deleted a write that the source has lost", func(t *testing.T) {
+		m := startEtcdMigration(t)
+		m.rollBackSource(false)
+		m.advanceSourceIndex()
+		m.requireRefusalAfterCompaction()
+	})
+}
+
+func TestRefusedEtcdReloadsAgainOnceItHasItsOwnDisk(t *testing.T) {
+	t.Parallel()
+	m, savedPath := startEtcdMigration(t), filepath.Join(t.TempDir(), "saved")
+	m.putSourceKeys("old", "updated")
+	m.startUntil("following the source").kill()
+	m.restartSource(func(path string) error { return os.Rename(path, savedPath) })
+	require.Error(t, m.startCommand().waitForExit())
+	m.restartSource(func(path string) error {
+		require.NoError(t, os.RemoveAll(path))
+		return os.Rename(savedPath, path)
+	})
+	m.startUntil("following the source").kill()
+	require.NoError(t, getError(m.source.members[0].NewClient().Compact(t.Context(), m.putSourceKeys("new", "updated", "updated"))))
+	require.True(t, m.startCommand().waitForLine("following the source"))
+	require.Equal(t, []string{"updated=new"}, m.readTargetKeys())
+}
