@@ -190,7 +190,7 @@ func (r *reader) walkEvents(keyRange mvcc.KeyRange, first, last mvcc.Revision, v
 			}
 			r.rowCount += getRowCost(event.Version.Key)
 			// Most revisions have no second event.
-			if event.IsDelete && sequence.SubRevision == 1 {
+			if sequence.SubRevision == 1 {
 				if deleted, isKnown := r.scanner.store.FindDeletedRange(sequence.Revision); isKnown && !deleted.Overlaps(keyRange) {
 					next, isDone = mvcc.Sequence{Revision: sequence.Revision + 1}, sequence.Revision == last
 					return false

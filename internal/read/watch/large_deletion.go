@@ -2,8 +2,8 @@ package watch
 
 import "levee.example/levee/internal/storage/mvcc"
 
-// skipLargeDeletion publishes the next revision without reading its events, if the store knows the range of their keys.
-// The watchers of that range load the events, and the others need not wait for them.
+// skipLargeDeletion publishes the next revision without reading its events, if the store knows the ranges of their keys.
+// The watchers of those ranges load the events, and the others need not wait for them.
 func (d *dispatcher) skipLargeDeletion() bool {
 	first := d.history.GetTailEnd()
 	deleted, isKnown := d.options.Store.FindDeletedRange(first.Revision)
@@ -13,7 +13,7 @@ func (d *dispatcher) skipLargeDeletion() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.index.visitAll(func(group *watcherGroup) {
-		if group.keyRange.Overlaps(deleted) {
+		if deleted.Overlaps(group.keyRange) {
 			d.extendCursorsLocked(group, first, mvcc.AtRevision(first.Revision))
 		}
 	})

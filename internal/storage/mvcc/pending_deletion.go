@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // pendingDeletion is the part of a large deletion whose rows are not written yet. It deletes, in key order and with
@@ -17,8 +18,9 @@ type pendingDeletion struct {
 	// earlierIndex is an applied index before the deletion's entry.
 	earlierIndex uint64
 	generation   uint32
-	// revisionRange contains the keys of all events of the revision, or is nil. It is final once that is published.
-	revisionRange *KeyRange
+	// span includes the immediate part, and belongs to the Writer. changedKeys is set when the revision ends. A restart loses both.
+	span        DeletionSpan
+	changedKeys atomic.Pointer[ChangedKeys]
 
 	// mutex protects positions. Expansion holds it while it commits a chunk.
 	mutex sync.Mutex

@@ -1,6 +1,7 @@
 package mvcc_test
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"math"
@@ -70,6 +71,29 @@ func requireEqualReads(t *testing.T, f *mvcctest.Fixture, keys [][]byte) {
 	}
 }
 
+// requireChangedKeys checks what FindDeletedRange knows against the model. It counts the known revisions with an event outside their deletions.
+func requireChangedKeys(t *testing.T, f *mvcctest.Fixture, first mvcc.Revision) (mixedCount int) {
+	for revision := first; revision <= f.Model.GetRevision(); revision++ {
+		changed, isKnown := f.Store.FindDeletedRange(revision)
+		if !isKnown {
+			continue
+		}
+		events, isMixed := f.Model.GetEvents(mvcc.KeyRange{}, revision, revision), false
+		for index, event := range events {
+			require.True(t, changed.Overlaps(mvcc.NewKeyRange(event.Key, nil)), "event %s", event.Sequence)
+			span := changed.FindSpan(event.Sequence)
+			if isMixed = isMixed || span == nil; span != nil {
+				require.True(t, span.Keys.Contains(event.Key), "event %s", event.Sequence)
+				require.True(t, event.Sequence == span.First || bytes.Compare(events[index-1].Key, event.Key) < 0, "event %s", event.Sequence)
+			}
+		}
+		if isMixed {
+			mixedCount++
+		}
+	}
+	return mixedCount
+}
+
 func TestPendingDeletionsEqualModel(t *testing.T) {
 	t.Parallel()
 	for seed := range *pendingSeedCount {
@@ -82,13 +106,15 @@ func TestPendingDeletionsEqualModel(t *testing.T) {
 			f, replica, w := mvcctest.New(t, options), mvcctest.New(t, mvcctest.Options{Store: mvcc.DeferSmallDeletions(mvcc.Options{})}), newDeletionWorkload(seed)
 			f.UpgradeFormat()
 			replica.UpgradeFormat()
-			maxPendingCount := 0
+			maxPendingCount, mixedCount := 0, 0
 			for batchIndex := range 60 {
 				batch := w.generateDeletionBatch()
 				if _, compacted := f.Store.GetRevisions(); batchIndex%8 == 7 {
 					batch = append(batch, []mvcctest.Operation{{Kind: mvcctest.KindCompact, Revision: max(w.chooseRevision(f.Store), compacted+1)}})
 				}
+				firstRevision := f.Model.GetRevision() + 1
 				require.Equal(t, replica.ApplyBatch(batch...), f.ApplyBatch(batch...))
+				mixedCount += requireChangedKeys(t, f, firstRevision)
 				require.Equal(t, replica.Store.GetStateHash(), f.Store.GetStateHash())
 				recorder.acknowledgeWrites(f.Store)
 				for range w.random.IntN(4) {
@@ -108,6 +134,7 @@ func TestPendingDeletionsEqualModel(t *testing.T) {
 				require.NoError(t, checkRandomRead(f, w))
 			}
 			require.Greater(t, maxPendingCount, 1)
+			require.Positive(t, mixedCount)
 			requireEqualToModel(t, f.Store, f.Model)
 			f.CompactPhysically(f.Put("last", "value"))
 			requireEqualToModel(t, f.Store, f.Model)
@@ -136,6 +163,25 @@ func TestReadsEqualModelDuringExpansion(t *testing.T) {
 		requireEqualHistory(t, f.Store, f.Model)
 		f.Close()
 	}
+}
+
+func TestChangedKeysOfManyWritesStaySeparateFromOtherPrefixes(t *testing.T) {
+	t.Parallel()
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.DeferSmallDeletions(mvcc.Options{})})
+	f.UpgradeFormat()
+	newPuts := func(prefix string) (puts []mvcctest.Operation) {
+		for number := range 40 {
+			puts = append(puts, mvcctest.NewPut(fmt.Appendf(nil, "%s%d", prefix, number), nil))
+		}
+		return puts
+	}
+	f.Apply(newPuts("m/")...)
+	revision := f.Apply(slices.Concat(newPuts("z/"), []mvcctest.Operation{mvcctest.NewDeleteRange(mvcc.NewKeyRange([]byte("m/"), []byte("m0")))}, newPuts("a/"))...)
+	require.Equal(t, 1, requireChangedKeys(t, f, revision))
+	changed, _ := f.Store.FindDeletedRange(revision)
+	require.LessOrEqual(t, len(changed.Ranges), 16)
+	require.False(t, changed.Overlaps(mvcc.NewKeyRange([]byte("b"), []byte("m"))))
+	require.False(t, changed.Overlaps(mvcc.NewKeyRange([]byte("n"), []byte("z"))))
 }
 
 // The rows that a Commit writes are the work for which other requests wait.

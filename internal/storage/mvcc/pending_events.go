@@ -120,18 +120,17 @@ func (e *engine) walkThroughDeletion(d *pendingDeletion, from, through Sequence,
 	return from, err
 }
 
-// FindDeletedRange returns a range with the keys of all events of a published revision, if they
-// belong to one deletion that is pending, or recently was. They then ascend by key. The caller must not modify it. It takes no lock.
-func (s *Store) FindDeletedRange(revision Revision) (_ KeyRange, isKnown bool) {
+// FindDeletedRange returns the keys of a published revision, if it has a deletion that is pending, or recently was. It takes no lock.
+func (s *Store) FindDeletedRange(revision Revision) (_ *ChangedKeys, isKnown bool) {
 	deletions := &s.engine.Load().deletions
 	for _, list := range [...]pendingList{deletions.getPending(), deletions.getExpanded()} {
 		for _, d := range list {
-			if d.start.Revision == revision && d.revisionRange != nil {
-				return *d.revisionRange, true
+			if changed := d.changedKeys.Load(); d.start.Revision == revision && changed != nil {
+				return changed, true
 			}
 		}
 	}
-	return KeyRange{}, false
+	return nil, false
 }
 
 // DeletedCount is the number of keys that a deletion has removed, which may not be known yet.

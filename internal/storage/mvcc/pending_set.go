@@ -110,7 +110,7 @@ func (l pendingList) filterVisitor(points []Sequence, visit func(*Version, int) 
 // getSizeBytes returns the memory of the deletions, each of which has up to positionBytes of positions.
 func (l pendingList) getSizeBytes(positionBytes int) (sizeBytes int64) {
 	for _, d := range l {
-		sizeBytes += int64(4*len(d.keyRange.Start) + len(d.keyRange.End) + positionBytes)
+		sizeBytes += int64(4*len(d.keyRange.Start) + len(d.keyRange.End) + d.changedKeys.Load().getKeyBytes() + positionBytes)
 	}
 	return sizeBytes
 }

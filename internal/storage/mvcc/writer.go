@@ -52,6 +52,8 @@ type Writer struct {
 	// emptyRange has no live key, or is nil. It is the range of the last large DeleteRange.
 	emptyRange *KeyRange
 	spaceCheck spaceCheck
+	// openDeletions are the pending deletions that the open revision has added.
+	openDeletions []*pendingDeletion
 }
 
 // BeginWrite returns the store's Writer, after waiting for the Commit of the preceding one.
@@ -103,6 +105,9 @@ func (w *Writer) getNextSequence() Sequence {
 
 // EndRevision ends the open revision if it has any events, and returns the current revision.
 func (w *Writer) EndRevision() Revision {
+	if w.openDeletions != nil {
+		w.recordChangedKeys()
+	}
 	if w.nextSubRevision > 0 {
 		w.state.revision, w.nextSubRevision = w.state.revision+1, 0
 	}

@@ -131,9 +131,11 @@ func (w *Writer) deferRemainingKeys(deletion immediateDeletion, end []byte, leas
 			return DeletedCount{}, w.recordError(err)
 		}
 	}
-	if int64(start.SubRevision) == deletion.keyCount {
-		d.revisionRange = &KeyRange{Start: deletion.firstKey, End: d.keyRange.End}
+	d.span = DeletionSpan{
+		First: Sequence{Revision: start.Revision, SubRevision: start.SubRevision - uint32(deletion.keyCount)}, End: Sequence{Revision: start.Revision + 1},
+		Keys: KeyRange{Start: deletion.firstKey, End: d.keyRange.End},
 	}
+	w.openDeletions = append(w.openDeletions, d)
 	w.records[string(d.encodeRowKey())] = d.encodeRowValue(d.positions[0])
 	// GetSequence must include all events of d, and addEvent must fail until their number is known.
 	w.nextSubRevision = math.MaxUint32
@@ -156,7 +158,8 @@ func (w *Writer) CompleteCount(count *DeletedCount) error {
 	for d := count.pending; !count.IsComplete() && w.err == nil; {
 		w.store.writerStepCount.Add(1)
 		if w.recordError(w.store.CountDeletedKeysInStep(count)) == nil && count.IsComplete() {
-			w.nextSubRevision, d.revisionRange = d.findPosition(AtRevision(d.start.Revision)).sequence.SubRevision, nil
+			d.span.End = d.findPosition(AtRevision(d.start.Revision)).sequence
+			w.nextSubRevision = d.span.End.SubRevision
 		}
 	}
 	return w.err

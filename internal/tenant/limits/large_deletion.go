@@ -3,6 +3,7 @@ package limits
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -36,7 +37,8 @@ func (s *deletionSkipper) skipDeletion(ctx context.Context, after mvcc.Sequence)
 		return after, nil
 	}
 	for _, owner := range s.accounts.byPrefix {
-		if _, isCounted := s.storedBytes[owner]; isCounted || !deleted.Contains(owner.Prefix) && !bytes.HasPrefix(deleted.Start, owner.Prefix) {
+		overlapsPrefix := func(r mvcc.KeyRange) bool { return r.Contains(owner.Prefix) || bytes.HasPrefix(r.Start, owner.Prefix) }
+		if _, isCounted := s.storedBytes[owner]; isCounted || !slices.ContainsFunc(deleted.Ranges, overlapsPrefix) {
 			continue
 		}
 		sizeBytes, isComplete, err := s.meter.countPrefix(ctx, owner.Prefix, s.revision, s.pin, s.stepCount)

@@ -67,8 +67,8 @@ type blockMetadata struct {
 	keyBytes int
 	// fullSizeBytes is the memory of events once all their parts are encoded.
 	fullSizeBytes int
-	// orderedRevision is zero, or a revision whose events ascend by key.
-	orderedRevision mvcc.Revision
+	// deletion is nil, or a large deletion in which the block has ended.
+	deletion *mvcc.DeletionSpan
 }
 
 // block is the unit of caching and loading. It ends between two revisions, unless it has only one.
@@ -145,8 +145,8 @@ func (m blockMetadata) readEvents(store Store, end mvcc.Sequence, limitBytes int
 		return true
 	})
 	if m.setEnd(end); end.SubRevision > 0 {
-		if _, isOneDeletion := store.FindDeletedRange(end.Revision); isOneDeletion {
-			m.orderedRevision = end.Revision
+		if changed, isKnown := store.FindDeletedRange(end.Revision); isKnown {
+			m.deletion = changed.FindSpan(end)
 		}
 	}
 	return m, err
@@ -169,14 +169,19 @@ func (m *blockMetadata) setEnd(end mvcc.Sequence) {
 	m.end, m.events = end, m.events[:m.findEvent(end)]
 }
 
-// getEndFor returns m.end, or the end of its revision if that is known to have no further event before keyEnd.
-func (m *blockMetadata) getEndFor(keyEnd []byte) mvcc.Sequence {
-	if len(m.events) > 0 && m.end.Revision == m.orderedRevision {
-		if last := &m.events[len(m.events)-1].Version; last.Sequence.Revision == m.end.Revision && !mvcc.IsBeforeEnd(last.Key, keyEnd) {
-			return mvcc.Sequence{Revision: m.end.Revision + 1}
-		}
+// getEndFor returns m.end, or the end of the deletion that contains it if that has no further event in keys.
+func (m *blockMetadata) getEndFor(keys *mvcc.KeyRange) mvcc.Sequence {
+	if m.deletion == nil || !m.deletion.Contains(m.end) {
+		return m.end
 	}
-	return m.end
+	remaining := m.deletion.Keys
+	if count := len(m.events); count > 0 && m.deletion.Contains(m.events[count-1].Version.Sequence) {
+		remaining.Start = m.events[count-1].Version.Key
+	}
+	if remaining.Overlaps(*keys) {
+		return m.end
+	}
+	return m.deletion.End
 }
 
 // findEvent returns the index of the first event at or after sequence.

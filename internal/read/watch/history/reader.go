@@ -26,7 +26,7 @@ import (
 // Store is the part of *mvcc.Store that a Reader reads.
 type Store interface {
 	VisitEvents(from mvcc.Sequence, through mvcc.Revision, visit func(*mvcc.Event) bool) error
-	FindDeletedRange(revision mvcc.Revision) (_ mvcc.KeyRange, isKnown bool)
+	FindDeletedRange(revision mvcc.Revision) (_ *mvcc.ChangedKeys, isKnown bool)
 	ReadValues(versions []mvcc.Version, consume func(i int, value []byte)) error
 	PrefetchValues(versions []mvcc.Version) error
 	CheckValueSize(version *mvcc.Version) error

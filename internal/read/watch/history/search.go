@@ -39,7 +39,7 @@ type keyOrder struct {
 // Otherwise it returns the block's getEndFor or the end of the query, whichever is lower.
 func (b *block) visitEventsLocked(query *Query, visit func(index int) bool) (next mvcc.Sequence, isStopped bool) {
 	next = query.Last.GetSuccessor()
-	if end := b.getEndFor(query.Keys.End); end.Compare(next) < 0 {
+	if end := b.getEndFor(query.Keys); end.Compare(next) < 0 {
 		next = end
 	}
 	stopsAt := func(index int) bool {
