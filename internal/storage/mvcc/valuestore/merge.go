@@ -2,7 +2,9 @@ package valuestore
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"syscall"
 )
 
 const (
@@ -13,7 +15,7 @@ const (
 	maxRecordsPerStep = 4096
 )
 
-var errFilesAreLinked = errors.New("the disk is nearly full, and a snapshot or backup in progress holds the space that a merge would free")
+var errFilesAreLinked = fmt.Errorf("a snapshot or backup in progress holds the space that a merge would free: %w", syscall.ENOSPC)
 
 // MergeOptions connects merges to their caller. All fields but UpdateEstimate are required.
 type MergeOptions struct {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -279,6 +280,7 @@ func TestFullDiskCollectsATenthWithSpaceForOneFile(t *testing.T) {
 	require.NoError(t, s.CreateCheckpoint("/checkpoint", func() error { return nil }))
 	require.NoError(t, s.MergeDueRuns(s.prepareMerge(isLive)))
 	require.Equal(t, sizeBytes, s.GetUsage().SizeBytes, "rewriting a linked file frees nothing")
+	require.ErrorIs(t, s.MergeAllRuns(s.prepareMerge(isLive)), syscall.ENOSPC, "Defragment must report the full disk")
 	require.NoError(t, s.options.FS.RemoveAll("/checkpoint"))
 	require.NoError(t, s.MergeDueRuns(s.prepareMerge(isLive)))
 	require.Less(t, s.GetUsage().SizeBytes, sizeBytes*92/100)
