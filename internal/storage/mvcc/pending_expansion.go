@@ -170,3 +170,8 @@ func (s *Store) GetExpandedIndex() uint64 {
 func (s *Store) HasDeletionBacklog() bool {
 	return len(s.engine.Load().deletions.getPending()) >= maxPendingDeletionCount/4
 }
+
+// HasPendingRevoke reports whether the Writer would expand a deletion before it attaches a key to lease. It takes no lock.
+func (s *Store) HasPendingRevoke(lease LeaseID) bool {
+	return s.engine.Load().deletions.getPending().findRevoke(lease) != nil
+}

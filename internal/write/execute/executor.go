@@ -98,6 +98,9 @@ func (e *Executor) ExecuteTxn(ctx context.Context, client budget.ClientID, reque
 	command := apply.EncodeTxnCommand(request, summary)
 	switch {
 	case summary.HasPut:
+		if err := waitForExpansion(ctx, func() bool { return e.hasPutWithReusedLease(request) }); err != nil {
+			return nil, err
+		}
 		if err := e.admitPuts(ctx, summary.LargestPutKeyBytes, len(command)); err != nil {
 			return nil, err
 		}

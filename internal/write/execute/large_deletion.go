@@ -3,12 +3,16 @@ package execute
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/lease"
 )
@@ -21,7 +25,25 @@ const (
 
 // waitForDeletionBacklog delays a large deletion while the store has yet to write the rows of many earlier ones.
 func (e *Executor) waitForDeletionBacklog(ctx context.Context) error {
-	for waitedTime := time.Duration(0); e.store.HasDeletionBacklog(); waitedTime += deletionBacklogPollInterval {
+	return waitForExpansion(ctx, e.store.HasDeletionBacklog)
+}
+
+// hasPutWithReusedLease reports whether request attaches a key to a lease whose ID also has a pending revoke.
+// Apply would write all rows of that revoke first, while every other write waits.
+func (e *Executor) hasPutWithReusedLease(request *pb.TxnRequest) bool {
+	usesReusedLease := func(operation *pb.RequestOp) bool {
+		if nested := operation.GetRequestTxn(); nested != nil {
+			return e.hasPutWithReusedLease(nested)
+		}
+		id := mvcc.LeaseID(operation.GetRequestPut().GetLease())
+		return e.store.HasPendingRevoke(id) && e.applier.HasLease(id)
+	}
+	return slices.ContainsFunc(request.Success, usesReusedLease) || slices.ContainsFunc(request.Failure, usesReusedLease)
+}
+
+// waitForExpansion returns nil once isPending is false, or budget.ErrExhausted after txnQueueTimeout.
+func waitForExpansion(ctx context.Context, isPending func() bool) error {
+	for waitedTime := time.Duration(0); isPending(); waitedTime += deletionBacklogPollInterval {
 		if waitedTime >= txnQueueTimeout {
 			return fmt.Errorf("%w: waited %s for other large deletions", budget.ErrExhausted, txnQueueTimeout)
 		}
