@@ -16,6 +16,9 @@ import (
 // listInfoKey is the metadata with which a RangeStream requests a listInfo, and in which Levee sends it.
 const listInfoKey = "levee-list-info"
 
+// infoOnlyKey is the metadata with which a RangeStream requests nothing but a listInfo, and so is exempt from its tenant's request rate.
+const infoOnlyKey = "levee-info-only"
+
 // listInfo is what Levee states before the first chunk of a list. etcd states the position only in the last.
 type listInfo struct {
 	position Position
@@ -65,7 +68,7 @@ func (c *Client) openRangeStream(ctx context.Context, connection *grpc.ClientCon
 
 // fetchListInfo makes a linearizable read of key. It returns errors.ErrUnsupported if the server is not Levee.
 func (c *Client) fetchListInfo(ctx context.Context, connection *grpc.ClientConn, key string) (*listInfo, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, infoOnlyKey, "1"))
 	defer cancel()
 	_, info, err := c.openRangeStream(ctx, connection, &pb.RangeRequest{Key: []byte(key), CountOnly: true})
 	if err == nil && info == nil || status.Code(err) == codes.Unimplemented {

@@ -14,6 +14,8 @@ const unansweredIntervalCount = 8
 // A progressRequester keeps the position of an idle watch ahead of compaction.
 type progressRequester struct {
 	startRevision int64
+	// isUnordered means that an answer could precede earlier events, so only probes are sent. It belongs to the caller of sendRequests.
+	isUnordered bool
 	// hasResponse and hasEvents cover the time since the last interval ended.
 	hasResponse, hasEvents atomic.Bool
 	// hasStarted means that the server has reached startRevision. Until then it drops progress requests.
@@ -46,7 +48,7 @@ func (p *progressRequester) sendRequests(ctx context.Context, stream pb.Watch_Wa
 			continue
 		}
 		request := probe
-		if p.hasStarted.Load() {
+		if p.hasStarted.Load() && !p.isUnordered {
 			request = progress
 		}
 		if remainingCount = unansweredIntervalCount; stream.Send(request) != nil {

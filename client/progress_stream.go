@@ -45,8 +45,11 @@ func newProgressStream(opened grpc.ClientStream, err error) (grpc.ClientStream, 
 	return &progressStream{ClientStream: opened}, nil
 }
 
-// requestProgress runs until the stream ends.
+// requestProgress runs until the stream ends. Without its requests, nothing is withheld.
 func (s *progressStream) requestProgress() {
+	if !hasOrderedProgress(s) {
+		return
+	}
 	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
 	for ctx := s.Context(); sleepFor(ctx, routedProgressInterval); {
 		s.mutex.Lock()

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 )
 
 // scriptedWatchStream returns its responses, and then errCallMoved. It waits for a request before each progress response.
@@ -20,6 +21,10 @@ type scriptedWatchStream struct {
 }
 
 func (s *scriptedWatchStream) Context() context.Context { return s.ctx }
+
+func (s *scriptedWatchStream) Header() (metadata.MD, error) {
+	return metadata.Pairs(orderedProgressKey, "1"), nil
+}
 
 func (s *scriptedWatchStream) SendMsg(request any) error {
 	s.requests <- request

@@ -136,6 +136,7 @@ func (c *Client) routeStream(ctx context.Context, description *grpc.StreamDesc, 
 	}
 	switch method {
 	case pb.Watch_Watch_FullMethodName:
+		ctx = requestOrderedProgress(ctx)
 		return newProgressStream(c.openRoutedStream(ctx, open, &routedStream{initialResponseCount: 1}))
 	case pb.Lease_LeaseKeepAlive_FullMethodName:
 		return c.openRoutedStream(ctx, open, &routedStream{responsesPerRequest: 1})

@@ -30,6 +30,8 @@ func isPublic(request any) bool {
 type session struct {
 	server *Server
 	caller Caller
+	// isExemptFromRate means that the call reads no key, although its request has the type of one that does.
+	isExemptFromRate bool
 	// wasAdmitted is true if the last request has passed admitRequest.
 	wasAdmitted atomic.Bool
 

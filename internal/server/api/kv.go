@@ -45,6 +45,10 @@ func (s *Server) handleRangeStream(stream Stream, request *pb.RangeRequest) erro
 	}
 	s.rangeStreamCount.Add(1)
 	defer s.rangeStreamCount.Add(-1)
+	if requestsOnlyInfo(pb.KV_RangeStream_FullMethodName, stream) {
+		header := s.getListHeaderFunction(stream)(mvcc.Revision(s.newCurrentHeader().Revision))
+		return stream.Send(&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Header: header}})
+	}
 	return s.Scanner.SendRangeStream(stream, request, s.getListHeaderFunction(stream))
 }
 

@@ -12,6 +12,13 @@ import (
 // listInfoKey is the metadata that lets a client continue a RangeStream on another member. See docs/client.md.
 const listInfoKey = "levee-list-info"
 
+// infoOnlyKey is the metadata with which a RangeStream requests only its header. It precedes a resumed watch, and costs no more than that.
+const infoOnlyKey = "levee-info-only"
+
+func requestsOnlyInfo(fullName string, caller Caller) bool {
+	return fullName == pb.KV_RangeStream_FullMethodName && len(caller.GetMetadata(infoOnlyKey)) > 0
+}
+
 // getListHeaderFunction returns a function that also puts the header into the response's metadata, if the
 // client requested that. A list that chooses its revision again before its first byte adds a second value.
 func (s *Server) getListHeaderFunction(stream Stream) scan.HeaderFunction {

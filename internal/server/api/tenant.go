@@ -42,7 +42,9 @@ func (s *session) admitRequest(request any) (auth.Permit, error) {
 	}
 	switch request.(type) {
 	case *pb.RangeRequest, *pb.TxnRequest, *pb.LeaseGrantRequest, *pb.LeaseTimeToLiveRequest, *pb.LeaseLeasesRequest:
-		err = s.server.Tenants.AdmitRequest(s.caller.Context(), getTenantName(s.caller, permit))
+		if !s.isExemptFromRate {
+			err = s.server.Tenants.AdmitRequest(s.caller.Context(), getTenantName(s.caller, permit))
+		}
 	default:
 		err = s.server.refuseUnenforceableAuth(request)
 	}

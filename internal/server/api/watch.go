@@ -24,11 +24,17 @@ const (
 	evictionInfoReason = "WATCH_EVICTED"
 )
 
+// orderedProgressKey is the metadata which tells a client that the answer to a progress request follows all earlier events. See docs/client.md.
+const orderedProgressKey = "levee-ordered-progress"
+
 func (s *Server) getWatchMethods() []Method {
 	return []Method{s.newMethod(pb.Watch_Watch_FullMethodName, rpc.Bidirectional, watchClass, s.handleWatch)}
 }
 
 func (s *Server) handleWatch(stream Stream) error {
+	if len(stream.GetMetadata(orderedProgressKey)) > 0 {
+		stream.AddResponseMetadata(orderedProgressKey, "1")
+	}
 	// output never gets a permit, so it checks only the phase.
 	guarded, output := s.newGuardedStream(stream), s.newGuardedStream(stream)
 	output.phase = s.newPhaseGuard(pb.Watch_Watch_FullMethodName, stream)
