@@ -55,19 +55,27 @@ type Authenticator struct {
 	issuer       atomic.Pointer[TokenScheme]
 	renewalMutex sync.Mutex
 
-	tokens    *cache[auth.Identity]
-	passwords *cache[struct{}]
+	tokens     *cache[verifiedToken]
+	extensions *extensionQueues
+	passwords  *cache[struct{}]
 	// passwordSecret keys the digests in passwords.
 	passwordSecret []byte
 	bcryptQueue    *bcryptQueue
 	failures       prometheus.Counter
 }
 
+type verifiedToken struct {
+	identity auth.Identity
+	// sharedExpiryUnixNanoseconds is the expiry time that the other members know, or soon will.
+	sharedExpiryUnixNanoseconds int64
+}
+
 // NewAuthenticator returns an Authenticator.
 func NewAuthenticator(options Options) *Authenticator {
 	a := &Authenticator{
 		options:        options,
-		tokens:         newCache[auth.Identity](options.CacheBytes * 3 / 4),
+		tokens:         newCache[verifiedToken](options.CacheBytes * 3 / 4),
+		extensions:     newExtensionQueues(),
 		passwords:      newCache[struct{}](options.CacheBytes / 4),
 		passwordSecret: []byte(rand.Text()),
 		bcryptQueue:    newBcryptQueue(),
@@ -123,16 +131,17 @@ func (a *Authenticator) checkBasicCredentials(state *auth.State, caller Caller, 
 func (a *Authenticator) checkToken(state *auth.State, encoded string) (auth.Identity, error) {
 	// The copy of a simple token stays on the stack.
 	scheme, digest := a.options.Tokens, sha256.Sum256(append(make([]byte, 0, 512), encoded...))
-	identity, isVerified := a.tokens.get(digest, scheme.getIdleLifetime())
+	token, isVerified := a.tokens.get(digest, scheme.getIdleLifetime())
 	if !isVerified {
-		var expiryTime time.Time
-		var err error
-		if identity, expiryTime, err = scheme.verifyToken(encoded, state, a.options.GetClusterID()); err != nil {
+		identity, expiryTime, err := scheme.verifyToken(encoded, state, a.options.GetClusterID())
+		if err != nil {
 			return auth.Identity{}, rpctypes.ErrGRPCInvalidAuthToken
 		}
-		a.tokens.put(digest, identity, len(identity.Name), extendExpiry(expiryTime, time.Now(), scheme.getIdleLifetime()))
+		token = verifiedToken{identity, expiryTime.UnixNano()}
+		a.tokens.put(digest, token, len(identity.Name), extendExpiry(expiryTime, time.Now(), scheme.getIdleLifetime()))
 	}
-	return identity, nil
+	a.reportUse(digest, token)
+	return token.identity, nil
 }
 
 // IssueToken returns a token for identity.

@@ -2,12 +2,13 @@ package authenticate
 
 import (
 	"crypto/sha256"
+	"slices"
 	"sync"
 	"time"
 )
 
 // cacheEntryBytes is the memory of an entry in a map that has just grown, without what its value refers to.
-const cacheEntryBytes = 208
+const cacheEntryBytes = 228
 
 type digest = [sha256.Size]byte
 
@@ -56,9 +57,11 @@ func extendExpiry(expiryTime, useTime time.Time, idleLifetime time.Duration) tim
 	return expiryTime
 }
 
+// put keeps a later expiry time of the key's current entry.
 func (c *cache[Value]) put(key digest, value Value, referencedBytes int, expiryTime time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	expiryTime = slices.MaxFunc([]time.Time{expiryTime, c.recent[key].expiryTime, c.older[key].expiryTime}, time.Time.Compare)
 	c.putLocked(key, cacheEntry[Value]{value: value, sizeBytes: int64(cacheEntryBytes + referencedBytes), expiryTime: expiryTime})
 }
 

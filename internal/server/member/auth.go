@@ -17,7 +17,7 @@ import (
 )
 
 // startAuthenticator also charges the users, roles, tokens and tenants to the ledger.
-func (m *Member) startAuthenticator(applier *apply.Applier) *authenticate.Authenticator {
+func (m *Member) startAuthenticator(applier *apply.Applier, node serviceNode) *authenticate.Authenticator {
 	authenticator := authenticate.NewAuthenticator(authenticate.Options{
 		Tokens: m.settings.Auth.Tokens, BcryptCost: m.settings.Auth.BcryptCost, AcceptsCertificates: m.settings.ClientTLS.ClientCertAuth,
 		CacheBytes: budget.GetCredentialCacheBytes(m.plan.TotalBytes), Registerer: m.registry,
@@ -25,6 +25,10 @@ func (m *Member) startAuthenticator(applier *apply.Applier) *authenticate.Authen
 			clusterID, _, _ := m.node.GetHeader()
 			return clusterID
 		},
+	})
+	node.HandleLeaderCalls(authenticator.HandleExtensionCall)
+	m.startTask(func(ctx context.Context) {
+		authenticator.ShareExtensions(ctx, func() bool { return applier.GetAuthState().IsEnabled() }, node.CallLeader)
 	})
 	m.onStop(m.plan.Auth.Attach(func(int64) int64 {
 		return applier.GetAuthState().GetSizeBytes() + authenticator.GetSizeBytes() + applier.GetTenantRegistry().GetSizeBytes()

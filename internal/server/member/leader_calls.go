@@ -16,6 +16,7 @@ const (
 	listReportService leaderService = 2
 	hashReportService leaderService = 3
 	capacityService   leaderService = 4
+	tokenService      leaderService = 5
 )
 
 // leaderCallRouter lets several services share the node's one handler of leader calls.

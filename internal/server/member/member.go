@@ -288,7 +288,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Node:                 m.node,
 		Store:                store,
 		Plan:                 plan,
-		Authenticator:        m.startAuthenticator(applier),
+		Authenticator:        m.startAuthenticator(applier, leaderCalls.getServiceNode(tokenService)),
 		UnresolvedAuth:       m.unresolvedAuth,
 		AuthEnableRefusal:    settings.CheckAuthIsEnforceable(),
 		Scanner:              scanner,
