@@ -174,12 +174,35 @@ func (s *Server) hasOldPermissions(principal auth.Principal) bool {
 	return !principal.IsRoot() && (confirmationTime == nil || time.Since(*confirmationTime) > maxPermissionAgeTimeoutCount*s.ElectionTimeout)
 }
 
-// confirmPermissions does not wait for an election, so that a client soon tries another member.
-func (s *Server) confirmPermissions(ctx context.Context) error {
+// confirmUnlessDelayed is confirmAuthState, but returns errPermissionsUnconfirmed soon if the member is or becomes delayed.
+func (s *Server) confirmUnlessDelayed(ctx context.Context) error {
+	attemptContext, cancel := s.cancelWhen(ctx, s.getRedirectionDelay(), func() bool {
+		// A recent read shows that the sample is outdated.
+		confirmationTime := s.authFreshness.confirmationTime.Load()
+		return s.redirection.isDelayed.Load() && (confirmationTime == nil || time.Since(*confirmationTime) >= s.ElectionTimeout)
+	})
+	defer cancel()
+	err := s.confirmAuthState(attemptContext)
+	if err != nil && attemptContext.Err() != nil && ctx.Err() == nil {
+		return errPermissionsUnconfirmed
+	}
+	return err
+}
+
+// catchUp lets a caller wait for a delayed member only if it would not try another one.
+func (s *session) catchUp(ctx context.Context) error {
+	if s.isRepeatedElsewhere() {
+		return s.server.confirmUnlessDelayed(ctx)
+	}
+	return s.server.confirmAuthState(ctx)
+}
+
+// confirmPermissions calls catchUp, but does not wait for an election, so that a client soon tries another member.
+func (s *Server) confirmPermissions(ctx context.Context, catchUp func(context.Context) error) error {
 	if !s.hasLeader() {
 		_ = wait.SleepFor(ctx, s.getRedirectionDelay()) // The delay only paces the retries.
 	}
-	if !s.hasLeader() || s.confirmAuthState(ctx) != nil {
+	if !s.hasLeader() || catchUp(ctx) != nil {
 		return errPermissionsUnconfirmed
 	}
 	return nil

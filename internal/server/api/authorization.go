@@ -46,7 +46,7 @@ func (s *session) authorize(decide func(auth.Principal) error) (auth.Permit, err
 	if err := s.server.waitForCompleteAuthState(s.caller.Context()); err != nil {
 		return auth.Permit{}, err
 	}
-	return s.authorizeWithCatchUp(decide, s.server.confirmAuthState)
+	return s.authorizeWithCatchUp(decide, s.catchUp)
 }
 
 func (s *session) authorizeWithCatchUp(decide func(auth.Principal) error, catchUp func(context.Context) error) (auth.Permit, error) {
@@ -116,7 +116,7 @@ func (s *session) authorizeRequest(request any) (auth.Permit, error) {
 	if err != nil || !hasOldPermissions {
 		return permit, err
 	}
-	if err := s.server.confirmPermissions(s.caller.Context()); err != nil {
+	if err := s.server.confirmPermissions(s.caller.Context(), s.server.confirmUnlessDelayed); err != nil {
 		return auth.Permit{}, err
 	}
 	return s.authorize(decide)

@@ -66,7 +66,7 @@ func (k *keepAliveStream) finishCall(err error) error {
 	k.worker.Wait()
 	k.renewals.Close()
 	k.reservation.Release()
-	return cmp.Or(k.workerErr, err)
+	return k.server.redirectUnconfirmedCall(pb.Lease_LeaseKeepAlive_FullMethodName, k.stream, cmp.Or(k.workerErr, err))
 }
 
 // renewBatch handles the requests that have arrived. A client renews all of its leases on one
@@ -118,7 +118,7 @@ func (k *keepAliveStream) renewPermittedLeases(ids []mvcc.LeaseID, waitsForApply
 			return undecidedIDs, denial, err
 		}
 		// The delay paces the attempts while the leader has not applied `auth disable`.
-		if err := cmp.Or(k.server.confirmPermissions(ctx), wait.SleepFor(ctx, deferralRetryInterval)); err != nil {
+		if err := cmp.Or(k.server.confirmPermissions(ctx, k.session.catchUp), wait.SleepFor(ctx, deferralRetryInterval)); err != nil {
 			return nil, denial, err
 		}
 	}

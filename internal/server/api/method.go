@@ -44,6 +44,8 @@ type Method struct {
 	rpc.Method
 	// Serve handles one call of any transport. MapError converts its result to a status.
 	Serve func(Stream) error
+	// Redirect precedes a unary call that consists of calls to Serve. After its error, clientv3 tries another member.
+	Redirect func(Stream) error
 }
 
 // newMethod adds what all methods share: handle runs only while the member may
@@ -88,7 +90,7 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 		return handle(stream)
 	}
 	serve := func(stream Stream) error {
-		err := s.divertInvalidToken(stream, serveCall(stream))
+		err := s.divertInvalidToken(stream, s.redirectUnconfirmedCall(fullName, stream, serveCall(stream)))
 		if err == nil && fullName == pb.KV_Range_FullMethodName {
 			s.recordAnsweredRange(stream)
 		}
@@ -97,7 +99,7 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 		}
 		return err
 	}
-	return Method{Serve: serve, Method: rpc.Method{
+	return Method{Serve: serve, Redirect: s.redirectCompositeCall, Method: rpc.Method{
 		FullName:      fullName,
 		Kind:          kind,
 		Pools:         s.getPools(class),

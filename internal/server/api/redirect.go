@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/rpc"
@@ -33,6 +34,10 @@ const (
 	watchRedirectionSampleCount = 4
 	// renewalRedirectionDuration exceeds the 0.5 s after which clientv3 opens its next renewal stream, on any connected member.
 	renewalRedirectionDuration = time.Second
+	// listRedirectionSampleCount delayed samples outlast an election. gRPC repeats a list only once, so it waits until then.
+	listRedirectionSampleCount = 5
+	// maxRetryGapDelayCount redirection delays exceed the time between two attempts of a client that has no other member.
+	maxRetryGapDelayCount = 2
 )
 
 var (
@@ -61,6 +66,8 @@ func (r *renewableContext) renewContext(parent context.Context) {
 // redirectionState follows the samples of consensus.Node.MonitorStalls.
 type redirectionState struct {
 	isDelayed atomic.Bool
+	// delayedSampleCount counts the consecutive samples that have found the member delayed.
+	delayedSampleCount atomic.Int64
 	// renewalLifetime is renewed, under renewalMutex, whenever a sample or a change of leadership finds the member cut off.
 	renewalLifetime renewableContext
 	renewalMutex    sync.Mutex
@@ -75,7 +82,11 @@ func (r *redirectionState) initializeLifetimes(stopping context.Context) {
 }
 
 func (r *redirectionState) recordSample(stopping context.Context, progress consensus.Progress) {
-	r.isDelayed.Store(progress.IsDelayed)
+	if r.isDelayed.Store(progress.IsDelayed); progress.IsDelayed {
+		r.delayedSampleCount.Add(1)
+	} else {
+		r.delayedSampleCount.Store(0)
+	}
 	if progress.IsLeaderless {
 		r.redirectRenewalsIfDelayed()
 	}
@@ -117,14 +128,21 @@ func requestsLeader(caller Caller) bool {
 	return slices.Contains(caller.GetMetadata(rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
 }
 
+// isRedirectable reports whether any member can answer the unary method. The others concern the member itself, or are an operator's
+// means of recovery, whose errors must name their cause. TestEveryMethodLeavesAMemberThatCannotServe lists them.
 func isRedirectable(fullName string) bool {
 	switch fullName {
-	case pb.KV_Range_FullMethodName, pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName,
-		pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName, pb.Lease_LeaseTimeToLive_FullMethodName, pb.Auth_Authenticate_FullMethodName:
+	case pb.KV_RangeStream_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName:
+		return false
+	case pb.Cluster_MemberList_FullMethodName:
 		return true
 	}
-	return false
+	return isRepeatedOnlyIfUnsent(fullName) || strings.HasPrefix(fullName, "/"+pb.Lease_ServiceDesc.ServiceName+"/")
 }
+
+// hasToken reports whether caller has logged in. clientv3 does that before each stream, which a delayed member refuses, so the client
+// has another member. In a round robin of two, each login would reach that one, and each stream this one.
+func hasToken(caller Caller) bool { return len(caller.GetMetadata(rpctypes.TokenFieldNameGRPC)) > 0 }
 
 // getRedirectionDelay makes all attempts of a client that has no other member last one request timeout.
 func (s *Server) getRedirectionDelay() time.Duration {
@@ -144,20 +162,92 @@ func (s *Server) redirectUnless(caller Caller, waitForMember func(context.Contex
 	return errRedirected
 }
 
-// redirectCall precedes a call. While the member is delayed, the result decides on the request when it is received.
+// redirectCall precedes every call. While the member is delayed, the result decides on the request when it is received.
 func (s *Server) redirectCall(fullName string, stream Stream) (Stream, error) {
 	switch isRenewal := fullName == pb.Lease_LeaseKeepAlive_FullMethodName; {
 	case !s.redirection.isDelayed.Load():
-	case isRedirectable(fullName) && isClientV3(stream):
-		return redirectingStream{Stream: stream, server: s}, s.redirectUnless(stream, s.Node.WaitServing)
-	case isRenewal && isClientV3(stream) && requestsLeader(stream) && s.isCutOff():
-		s.metrics.redirections.Inc()
-		return nil, errStreamRedirected
-	case (isRedirectable(fullName) || isRenewal && s.isCutOff()) && isPatroniCall(stream):
-		// This includes serializable reads, from which Patroni would take an old leader key.
-		return stream, s.redirectUnless(stream, s.Node.WaitLinearizable)
+	case isPatroniCall(stream):
+		// This includes serializable reads, from which Patroni would take an old leader key. It needs the member list to move.
+		if isRedirectable(fullName) && fullName != pb.Cluster_MemberList_FullMethodName || isRenewal && s.isCutOff() {
+			return stream, s.redirectUnless(stream, s.Node.WaitLinearizable)
+		}
+	case !isClientV3(stream):
+	case isRedirectable(fullName):
+		return redirectingStream{Stream: stream, waitForMember: func() error { return s.redirectUnless(stream, s.Node.WaitLinearizable) }},
+			s.redirectUnless(stream, s.Node.WaitServing)
+	case fullName == pb.KV_RangeStream_FullMethodName:
+		return redirectingStream{Stream: stream, waitForMember: func() error { return s.redirectList(stream) }}, nil
+	case fullName == pb.Watch_Watch_FullMethodName && hasToken(stream):
+		return stream, refuseStream(stream, s.redirectUnless(stream, s.Node.WaitLinearizable))
+	case isRenewal && s.isCutOff():
+		return stream, s.redirectNewRenewals(stream)
 	}
 	return stream, nil
+}
+
+func (s *Server) redirectCompositeCall(stream Stream) error {
+	if s.redirection.isDelayed.Load() && isClientV3(stream) {
+		return s.redirectUnless(stream, s.Node.WaitLinearizable)
+	}
+	return nil
+}
+
+// refuseStream returns err. Unless that is nil, it first resets the stream, which gRPC then repeats once, on its next connection and without a login.
+func refuseStream(stream Stream, err error) error {
+	if err != nil {
+		stream.(*rpc.Stream).Refuse()
+	}
+	return err
+}
+
+// redirectList also drains the connection, so that the only repetition of a RangeStream cannot return.
+func (s *Server) redirectList(stream Stream) error {
+	isLongDelayed := func() bool { return s.redirection.delayedSampleCount.Load() >= listRedirectionSampleCount }
+	ctx, cancel := s.cancelWhen(stream.Context(), s.getRedirectionDelay(), isLongDelayed)
+	defer cancel()
+	if err := s.Node.WaitLinearizable(ctx); err == nil || stream.Context().Err() != nil {
+		return err
+	}
+	return refuseStream(stream, s.drainConnection(stream))
+}
+
+// redirectNewRenewals decides on a renewal stream of clientv3 while the member is cut off.
+func (s *Server) redirectNewRenewals(stream Stream) error {
+	switch {
+	case requestsLeader(stream) && hasToken(stream):
+		return s.drainConnection(stream)
+	case requestsLeader(stream):
+		s.metrics.redirections.Inc()
+		return errStreamRedirected
+	}
+	// KeepAliveOnce repeats a redirected call forever. So one that keeps returning is admitted, and fails with an etcd error.
+	attempts, maxGap := refusedWatch{client: stream.GetClientID(), isRenewal: true}, maxRetryGapDelayCount*s.getRedirectionDelay()
+	if s.stall.recordRefusal(attempts, time.Now(), maxGap) >= s.Node.GetRequestTimeout() {
+		return nil
+	}
+	return refuseStream(stream, s.redirectUnless(stream, s.Node.WaitLinearizable))
+}
+
+// drainConnection makes the next streams of a gRPC client reach its other members. It returns the status for stream.
+func (s *Server) drainConnection(stream Stream) error {
+	s.metrics.redirections.Inc()
+	stream.(*rpc.Stream).RedirectConnection(renewalRedirectionDuration)
+	return errStreamRedirected
+}
+
+// cancelWhen returns a context that ends once minDuration has passed and isDue is true.
+func (s *Server) cancelWhen(parent context.Context, minDuration time.Duration, isDue func() bool) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	timer := time.AfterFunc(minDuration, func() {
+		for !isDue() && ctx.Err() == nil {
+			_ = wait.SleepFor(ctx, s.getRedirectionDelay()) // The loop's condition checks ctx.
+		}
+		cancel()
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 // isCutOff reports whether the member was delayed at the last sample, and has no leader.
@@ -182,7 +272,7 @@ func IsUnavailability(err error) bool {
 // redirectingStream passes a request to its handler only if it is serializable, or if the member has caught up.
 type redirectingStream struct {
 	Stream
-	server *Server
+	waitForMember func() error
 }
 
 func (r redirectingStream) Receive(request proto.Message) (*budget.Reservation, error) {
@@ -190,7 +280,7 @@ func (r redirectingStream) Receive(request proto.Message) (*budget.Reservation, 
 	if err != nil || isSerializable(request) {
 		return reservation, err
 	}
-	if err := r.server.redirectUnless(r, r.server.Node.WaitLinearizable); err != nil {
+	if err := r.waitForMember(); err != nil {
 		reservation.Release()
 		return nil, err
 	}
@@ -203,26 +293,42 @@ func isSerializable(request proto.Message) bool {
 		return request.Serializable
 	case *pb.TxnRequest:
 		return apply.IsSerializable(request)
+	case *pb.MemberListRequest:
+		return !request.Linearizable
 	}
 	return false
 }
 
-// renewUntilRedirected is lease.Stream.Renew. For clientv3's KeepAlive, it fails if the member is or becomes cut off.
-// KeepAliveOnce, which requests no leader, would repeat the call forever.
+// renewUntilRedirected is lease.Stream.Renew. For clientv3's KeepAlive, it fails if the member is or becomes cut off, or is delayed after the
+// renewal has waited for an election timeout: a follower can take twice as long to miss its leader. KeepAliveOnce, which requests no leader, would repeat the call forever.
 func (k *keepAliveStream) renewUntilRedirected(ctx context.Context, ids []mvcc.LeaseID, waitsForApply bool) ([]lease.Renewal, []mvcc.LeaseID, error) {
 	if !isClientV3(k.stream) || !requestsLeader(k.stream) {
 		return k.renewals.Renew(ctx, ids, waitsForApply)
 	}
 	lifetime := k.server.redirection.renewalLifetime.getContext()
-	ctx, cancel := context.WithCancel(ctx)
+	attemptContext, cancel := k.server.cancelWhen(ctx, k.server.ElectionTimeout, k.server.redirection.isDelayed.Load)
 	defer cancel()
 	defer context.AfterFunc(lifetime, cancel)()
-	renewals, undecidedIDs, err := k.renewals.Renew(ctx, ids, waitsForApply)
-	if err != nil && lifetime.Err() != nil {
-		k.stream.(*rpc.Stream).RedirectConnection(renewalRedirectionDuration)
-		err = errStreamRedirected
+	renewals, undecidedIDs, err := k.renewals.Renew(attemptContext, ids, waitsForApply)
+	if err != nil && (lifetime.Err() != nil || attemptContext.Err() != nil && ctx.Err() == nil) {
+		err = k.server.drainConnection(k.stream)
 	}
 	return renewals, undecidedIDs, err
+}
+
+// redirectUnconfirmedCall returns the status of a call that has ended with err. errPermissionsUnconfirmed precedes any effect of a request.
+func (s *Server) redirectUnconfirmedCall(fullName string, stream Stream, err error) error {
+	switch {
+	case !errors.Is(err, errPermissionsUnconfirmed) || !isClientV3(stream):
+	case fullName == pb.Lease_LeaseKeepAlive_FullMethodName && requestsLeader(stream):
+		_ = s.drainConnection(stream) // err names the cause.
+	case fullName == pb.KV_RangeStream_FullMethodName:
+		return refuseStream(stream, s.drainConnection(stream))
+	case isRedirectable(fullName) && fullName != pb.KV_Range_FullMethodName:
+		// clientv3 repeats a Range after any Unavailable.
+		return errRedirected
+	}
+	return err
 }
 
 // getWatchRedirectionError returns the error of a stream that redirectionState.watchLifetime has ended.
@@ -231,4 +337,13 @@ func (s *Server) getWatchRedirectionError() error {
 		return rpctypes.ErrGRPCStopped
 	}
 	return errStreamRedirected
+}
+
+// isRepeatedElsewhere reports whether the caller tries another member after errPermissionsUnconfirmed.
+func (s *session) isRepeatedElsewhere() bool {
+	stream, isStream := s.caller.(Stream)
+	if redirecting, isWrapped := stream.(redirectingStream); isWrapped {
+		stream = redirecting.Stream
+	}
+	return isStream && (isClientV3(stream) || isPatroniCall(stream))
 }

@@ -43,6 +43,8 @@ type refusedWatch struct {
 	client                budget.ClientID
 	keyHash, rangeEndHash uint64
 	startRevision         int64
+	// isRenewal stands for all KeepAliveOnce calls of client.
+	isRenewal bool
 }
 
 type refusalPeriod struct{ firstTime, lastTime time.Time }
@@ -88,12 +90,12 @@ func (s *stallState) identifyWatch(stream Stream) refusedWatch {
 	}
 }
 
-// recordRefusal returns for how long watch has been refused without a gap.
-func (s *stallState) recordRefusal(watch refusedWatch, now time.Time) time.Duration {
+// recordRefusal returns for how long watch has been refused without a gap above maxGap.
+func (s *stallState) recordRefusal(watch refusedWatch, now time.Time, maxGap time.Duration) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	period := s.refusals[watch]
-	if now.Sub(period.lastTime) > maxRefusalGap {
+	if now.Sub(period.lastTime) > maxGap {
 		period.firstTime = now
 	}
 	s.refusals[watch] = refusalPeriod{firstTime: period.firstTime, lastTime: now}
@@ -133,10 +135,14 @@ func (s *Server) admitStream(stream Stream, class methodClass, requiresLeader bo
 	default:
 		return nil
 	}
-	if class == watchClass && requiresLeader && s.stall.recordRefusal(s.stall.identifyWatch(stream), time.Now()) >= leaderlessTimeoutCount*s.ElectionTimeout {
+	if class == watchClass && requiresLeader && s.stall.recordRefusal(s.stall.identifyWatch(stream), time.Now(), maxRefusalGap) >= leaderlessTimeoutCount*s.ElectionTimeout {
 		return rpctypes.ErrGRPCNoLeader
 	}
-	return status.Errorf(codes.Unavailable, "levee: %v", cause)
+	refusal := status.Errorf(codes.Unavailable, "levee: %v", cause)
+	if class == watchClass && isClientV3(stream) && hasToken(stream) {
+		return refuseStream(stream, refusal)
+	}
+	return refusal
 }
 
 // runUntilStalled runs a call that has no timeout while the member applies entries. It ends the call's context if the member stalls.

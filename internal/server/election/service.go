@@ -55,6 +55,11 @@ func newMethod[Request any, Pointer interface {
 	proto.Message
 }](s *Service, fullName string, template rpc.Method, handle func(call, Pointer) error) api.Method {
 	serve := func(stream api.Stream) error {
+		if template.Kind == rpc.Unary {
+			if err := s.methodsByName[pb.KV_Txn_FullMethodName].Redirect(stream); err != nil {
+				return err
+			}
+		}
 		request := Pointer(new(Request))
 		received, err := stream.Receive(request)
 		if err != nil {

@@ -20,6 +20,16 @@ func (c *client) postAsPatroni(path, body string) (*http.Response, error) {
 	return c.transport.RoundTrip(request)
 }
 
+// requireIncompleteResponse requires a header, which an HTTP proxy forwards, and then a transport error.
+func (c *client) requireIncompleteResponse(path, body string) {
+	response, err := c.postAsPatroni(path, body)
+	require.NoError(c.t, err, path)
+	defer func() { _ = response.Body.Close() }()
+	require.Equal(c.t, http.StatusServiceUnavailable, response.StatusCode, path)
+	_, err = io.ReadAll(response.Body)
+	require.ErrorIs(c.t, err, io.ErrUnexpectedEOF, path)
+}
+
 func TestMemberWithoutALeaderEndsTheConnectionsOfItsCallers(t *testing.T) {
 	t.Parallel()
 	const serializableRange = `{"serializable": true, ` + allKeys + "}"
@@ -34,12 +44,10 @@ func TestMemberWithoutALeaderEndsTheConnectionsOfItsCallers(t *testing.T) {
 
 	members[1].Stop()
 	for path, body := range map[string]string{"/v3/lease/keepalive": `{"ID": 7}`, "/v3/kv/put": formatPut(1)} {
-		_, err = c.postAsPatroni(path, body) //nolint:bodyclose // There is no response.
-		require.ErrorIs(t, err, io.EOF, path)
+		c.requireIncompleteResponse(path, body)
 	}
 	require.Contains(t, c.receiveResult(events, new(pb.WatchResponse)), "use another member")
-	_, err = c.postAsPatroni("/v3/kv/range", serializableRange) //nolint:bodyclose // There is no response.
-	require.ErrorIs(t, err, io.EOF)
+	c.requireIncompleteResponse("/v3/kv/range", serializableRange)
 
 	c.postJSON("/v3/kv/range", serializableRange, http.StatusOK)
 	response := c.sendRequest(http.MethodPost, "/v3/kv/put", strings.NewReader(formatPut(1)))

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	frames "golang.org/x/net/http2"
+
 	"levee.example/levee/internal/base/wait"
 )
 
@@ -13,6 +15,9 @@ func (s *Stream) RedirectConnection(duration time.Duration) {
 	s.connection.server.redirectionEndTime.Store(new(time.Now().Add(duration)))
 	s.connection.transport.Load().Drain()
 }
+
+// Refuse resets the stream with REFUSED_STREAM, after which gRPC repeats the call once. It requires that the call has had no effect and no response.
+func (s *Stream) Refuse() { s.transport.GetStream().Reset(frames.ErrCodeRefusedStream) }
 
 // waitForRedirectionEnd ignores the redirections that begin during the wait.
 func (s *Server) waitForRedirectionEnd(ctx context.Context) {
