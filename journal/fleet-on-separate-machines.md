@@ -81,6 +81,8 @@ That fix was incomplete, because it [counted an unfinished merge as one run](bug
 
 - **The `prev_kv` watches of all heartbeats cannot catch up on a busy member.** They receive 45,000 events/s, which is most of all events, so they set the lag's p99. They stayed within the watch cache for over 3 minutes of run 3.
   Once behind, they get one paced worker, and a random read for each previous value: 5,000 to 25,000 events/s under steal, and up to 100,000 without writes. The cache of previous values serves only the dispatcher, and its 64 MiB hold 150,000 keys.
+  The write rate alone does not cause it. One member in 2 GiB took Txns of 50 Puts over 300,000 keys of 400 bytes, with its files in the page cache, and a `prev_kv` watch started 15 s behind.
+  On 3 cores it received 155,000 events/s beside 41,000 writes/s, and was current within 10 s. On one core it took 5 s, while writes fell to 13,000/s. Those are single runs, without lists or a cold disk.
   My first guess for such a lag, the member's limit on unsent bytes, was wrong: the watchers' VM had 64% steal, and the round trip was 30 to 150 ms against a window of 1 MiB.
 - **Controllers catch up slowly.** In run 4, 961 were current when 2,430 had listed. Each learner read about 150 million events from the index, in a run of 35 million, because a controller needs about 0.2% of them and events have no index by key.
 - **A lost reset leaves a stock client waiting.** At the sockets' memory limit, learners reset 115 connections, the logged ones after stalls of 0.25 to 1 s. Afterwards 30 connections existed only at the clients, and 27 controllers never listed, even on an idle cluster.
