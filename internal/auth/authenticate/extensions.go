@@ -47,7 +47,7 @@ type extensionQueues struct {
 	mutex sync.Mutex
 	// unreported has the extensions of this member that the leader has not acknowledged.
 	unreported []tokenExtension
-	// log has the last extensions that this process has received as the leader.
+	// log has the last extensions that this process has received. Its LogID is constant.
 	log extensionExchange
 }
 
@@ -146,6 +146,10 @@ func (a *Authenticator) ShareExtensions(ctx context.Context, isAuthEnabled func(
 			continue
 		}
 		a.extensions.removeUnreported(len(request.Extensions))
+		if len(response.Extensions) > 0 && response.LogID != a.extensions.log.LogID {
+			// If this member becomes the leader, it can still send them to one that was absent.
+			a.extensions.appendToLog(extensionExchange{Extensions: response.Extensions})
+		}
 		for _, extension := range response.Extensions {
 			a.applyExtension(extension)
 		}
