@@ -79,9 +79,9 @@ kube-apiserver-test: build $(KUBE_APISERVERS)
 s3-test: bin/weed
 	go test $(RACE_FLAG) -tags invariants,s3 -count=1 -run TestBucket ./internal/transfer/backup
 
-# It needs Debian's packages patroni and postgresql.
+# It needs root, and Debian's packages patroni and postgresql.
 patroni-test:
-	go test -tags patroni -count=1 ./test/patroni
+	go test -tags patroni -count=1 -parallel 14 ./test/patroni
 
 # It refuses a released version, because those fixtures stand for data that users have.
 format-fixtures:

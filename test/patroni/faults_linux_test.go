@@ -3,12 +3,16 @@
 package patroni
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -32,7 +36,7 @@ const (
 const settingsFormat = `scope: test
 name: node
 restapi: {listen: "127.0.0.1:%[1]d", connect_address: "127.0.0.1:%[1]d"}
-etcd3: {hosts: "%[3]s"}
+etcd3: {hosts: "%[3]s"%[6]s}
 bootstrap: {dcs: {ttl: 30, loop_wait: 10, retry_timeout: 10}, initdb: [no-sync]}
 postgresql:
   listen: "127.0.0.1:%[2]d"
@@ -66,7 +70,7 @@ func createNodeDirectory(t *testing.T) (directory string, owner *syscall.Credent
 }
 
 // startPrimary returns once PostgreSQL accepts writes.
-func startPrimary(t *testing.T, endpoints []string) node {
+func startPrimary(t *testing.T, endpoints []string, etcdSettings string) node {
 	binaryDirectories, _ := filepath.Glob("/usr/lib/postgresql/*/bin") // The pattern is valid.
 	require.NotEmpty(t, binaryDirectories, "install Debian's packages patroni and postgresql")
 	ports, err := localcluster.ReserveFreePorts()
@@ -74,7 +78,7 @@ func startPrimary(t *testing.T, endpoints []string) node {
 	t.Cleanup(func() { require.NoError(t, ports.Close()) })
 	directory, owner := createNodeDirectory(t)
 	hosts := strings.ReplaceAll(strings.Join(endpoints, ","), "http://", "")
-	settings := fmt.Appendf(nil, settingsFormat, ports.ClientPort, ports.PeerPort, hosts, directory, binaryDirectories[len(binaryDirectories)-1])
+	settings := fmt.Appendf(nil, settingsFormat, ports.ClientPort, ports.PeerPort, hosts, directory, binaryDirectories[len(binaryDirectories)-1], etcdSettings)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "patroni.yml"), settings, 0o644))
 
 	n := node{apiURL: fmt.Sprint("http://127.0.0.1:", ports.ClientPort), logPath: filepath.Join(directory, "patroni.log")}
@@ -108,43 +112,93 @@ func (n node) readLog(t *testing.T) string {
 	return string(log)
 }
 
+func (n node) requireNoDemotion(t *testing.T) {
+	require.False(t, strings.Contains(strings.ToLower(n.readLog(t)), "demot"), "the primary was demoted")
+	require.True(t, n.isPrimary())
+}
+
+// getCurrentURL returns the client URL that Patroni has selected last.
+func (n node) getCurrentURL(t *testing.T) string {
+	matches := regexp.MustCompile(`Selected new etcd server (\S+)`).FindAllStringSubmatch(n.readLog(t), -1)
+	require.NotEmpty(t, matches)
+	return matches[len(matches)-1][1]
+}
+
 // Patroni chooses its member at random, so each one has the fault in turn.
 func TestPrimaryIsNotDemotedWhileAMajorityServes(t *testing.T) {
-	type faultStep func(*testbed.Testbed, *localcluster.Member) error
-	for name, fault := range map[string]struct{ begin, end faultStep }{
-		"cut off": {
-			func(cluster *testbed.Testbed, m *localcluster.Member) error {
-				cluster.Network.Isolate(m.Index)
-				return nil
-			},
-			func(cluster *testbed.Testbed, _ *localcluster.Member) error { cluster.Network.Heal(); return nil },
+	t.Parallel()
+	for name, beginFault := range map[string]func(*cluster, *localcluster.Member) (endFault func() error){
+		"cut off": func(c *cluster, m *localcluster.Member) func() error {
+			c.Network.Isolate(m.Index)
+			return func() error { c.Network.Heal(); return nil }
 		},
-		"paused": {
-			func(_ *testbed.Testbed, m *localcluster.Member) error { return m.Pause() },
-			func(_ *testbed.Testbed, m *localcluster.Member) error { return m.Resume() },
+		"paused": func(c *cluster, m *localcluster.Member) func() error {
+			require.NoError(c.t, m.Pause())
+			return m.Resume
 		},
-		"killed": {
-			func(cluster *testbed.Testbed, m *localcluster.Member) error { return cluster.KillMembers(m) },
-			func(cluster *testbed.Testbed, m *localcluster.Member) error { return cluster.StartMembers(m) },
+		"killed": func(c *cluster, m *localcluster.Member) func() error {
+			require.NoError(c.t, c.KillMembers(m))
+			return func() error { return c.StartMembers(m) }
 		},
+		"stalled": (*cluster).stallDisk,
+		"full":    (*cluster).fillDisk,
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster, err := testbed.Start(t.Context(), testbed.Options{
-				Command: []string{membertest.BuildBinary(t), "serve"}, MemberCount: 3, Directory: t.TempDir(), MemoryBudgetBytes: 256 << 20,
+			runWithAndWithoutAuth(t, func(t *testing.T, c *cluster) {
+				primary := startPrimary(t, c.GetEndpoints(), c.getPatroniSettings())
+				for _, member := range c.GetMembers() {
+					t.Logf("the fault of member %d begins", member.Index)
+					endFault := beginFault(c, member)
+					time.Sleep(faultDuration)
+					currentURL := primary.getCurrentURL(t)
+					require.NoError(t, endFault())
+					c.waitUntilAllServe()
+					primary.requireNoDemotion(t)
+					require.NotEqual(t, member.ClientURL, currentURL)
+				}
 			})
-			require.NoError(t, err)
-			t.Cleanup(func() { require.NoError(t, cluster.Close()) })
-			primary := startPrimary(t, cluster.GetEndpoints())
-			for _, member := range cluster.GetMembers() {
-				require.NoError(t, fault.begin(cluster, member))
-				time.Sleep(faultDuration)
-				require.NoError(t, fault.end(cluster, member))
-				require.NoError(t, cluster.WaitUntilReady(t.Context()))
-				require.False(t, strings.Contains(strings.ToLower(primary.readLog(t)), "demot"), "the fault of member %d demoted the primary", member.Index)
-				require.True(t, primary.isPrimary())
-			}
-			require.Contains(t, primary.readLog(t), "Selected new etcd server")
 		})
 	}
+}
+
+func TestPrimaryMovesFromAFencedClusterToItsTarget(t *testing.T) {
+	runWithAndWithoutAuth(t, func(t *testing.T, source *cluster) {
+		target := startCluster(t, false)
+		flags := []string{"--source-endpoints", strings.Join(source.GetEndpoints(), ","), "--endpoints", strings.Join(target.GetEndpoints(), ","), "--work-dir", t.TempDir()}
+		if source.hasAuth {
+			flags = append(flags, "--source-user", rootCredentials)
+		}
+		migration := exec.CommandContext(t.Context(), membertest.BuildBinary(t), append([]string{"migrate"}, flags...)...)
+		require.NoError(t, migration.Start())
+		t.Cleanup(func() { _ = migration.Wait() }) // The end of t.Context() has stopped the process.
+		require.Eventually(t, func() bool { return !isServing(t, target.GetMembers()[0]) }, startTimeout, pollInterval, "the target does not follow")
+		// Without use_proxies, Patroni would replace its hosts with the members of one cluster.
+		primary := startPrimary(t, slices.Concat(source.GetEndpoints(), target.GetEndpoints()), cmp.Or(source.getPatroniSettings(), ", use_proxies: true"))
+		time.Sleep(faultDuration)
+		runLevee(t, append([]string{"migrate", "cutover"}, flags...)...)
+		time.Sleep(faultDuration)
+		primary.requireNoDemotion(t)
+		require.Contains(t, target.GetEndpoints(), primary.getCurrentURL(t))
+	})
+}
+
+func TestPrimaryMovesFromASuspendedMember(t *testing.T) {
+	runWithAndWithoutAuth(t, func(t *testing.T, c *cluster) {
+		primary := startPrimary(t, c.GetEndpoints(), c.getPatroniSettings())
+		time.Sleep(faultDuration)
+		members, currentURL := c.GetMembers(), primary.getCurrentURL(t)
+		restored := members[slices.IndexFunc(members, func(m *localcluster.Member) bool { return m.ClientURL != currentURL })]
+		backupPath := filepath.Join(t.TempDir(), "backup")
+		arguments := []string{"snapshot", "save", backupPath, "--endpoints", restored.ClientURL}
+		if c.hasAuth {
+			arguments = append(arguments, "--user", rootCredentials)
+		}
+		runLevee(t, arguments...)
+		// The restored cluster of one member suspends the other two.
+		testbed.SetArguments(restored, testbed.FormatInitialCluster(restored))
+		require.NoError(t, errors.Join(c.StopMembers(t.Context(), restored), c.RestoreBackup(t.Context(), backupPath, restored), c.StartMembers(restored)))
+		time.Sleep(faultDuration)
+		primary.requireNoDemotion(t)
+		require.Equal(t, restored.ClientURL, primary.getCurrentURL(t))
+	})
 }

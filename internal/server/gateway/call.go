@@ -66,6 +66,9 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	if cause, err := err, call.RecordResult(err); err != nil {
 		if !response.hasHeader {
+			if deferPatroniRenewal(writer, request, r.method, err) {
+				return
+			}
 			redirectClient(writer, request, r.method, cause)
 		}
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) {

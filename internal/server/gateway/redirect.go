@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -28,4 +31,17 @@ func redirectClient(writer http.ResponseWriter, request *http.Request, method ap
 	if api.IsUnavailability(cause) {
 		writer.Header().Set("Connection", "close")
 	}
+}
+
+// deferPatroniRenewal reports whether it has answered a call that has failed with err. Patroni 3.0 does not log in again for a renewal,
+// but its watcher does after a change of member. After a complete 503 that is not in the format of a stream, it repeats the renewal with that token.
+func deferPatroniRenewal(writer http.ResponseWriter, request *http.Request, method api.Method, err error) bool {
+	// Patroni sends no token while its watcher logs in.
+	needsLogin := errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, rpctypes.ErrGRPCUserEmpty)
+	if !needsLogin || method.FullName != pb.Lease_LeaseKeepAlive_FullMethodName || !api.IsPatroni(request.UserAgent()) {
+		return false
+	}
+	writer.Header().Set("Connection", "close")
+	rejectRequest(writer, status.Error(codes.Unavailable, "levee: the renewal's auth token is missing or invalid; repeat it with a new one"), false)
+	return true
 }

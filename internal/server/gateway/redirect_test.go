@@ -69,3 +69,24 @@ func TestCanceledWatchOfPatroniEndsItsResponse(t *testing.T) {
 		require.NoError(t, watch.Body.Close())
 	}
 }
+
+func TestRenewalOfPatroniWithAnInvalidTokenCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	c := newClient(t, membertest.StartCluster(t, 1, "--bcrypt-cost=4")[0])
+	c.postJSON("/v3/auth/user/add", `{"name": "root", "password": "password"}`, http.StatusOK)
+	c.postJSON("/v3/auth/user/grant", `{"user": "root", "role": "root"}`, http.StatusOK)
+	c.postJSON("/v3/auth/enable", `{}`, http.StatusOK)
+	for userAgent, expected := range map[string]string{"Patroni/3.0.2": `^{"code":\s*14,`, "curl/8": `^{"error":{"code":\s*16,`} {
+		request, err := http.NewRequestWithContext(c.ctx, http.MethodPost, c.url+"/v3/lease/keepalive", strings.NewReader(`{"ID": 7}`))
+		require.NoError(t, err)
+		request.Header = http.Header{"User-Agent": {userAgent}, "Authorization": {"invalid"}}
+		response, err := c.transport.RoundTrip(request)
+		require.NoError(t, err)
+		require.Regexp(t, expected, c.readBody(response.Body))
+		require.NoError(t, response.Body.Close())
+	}
+	response, err := c.postAsPatroni("/v3/lease/keepalive", `{"ID": 7}`)
+	require.NoError(t, err)
+	require.Regexp(t, `^{"code":\s*14,`, c.readBody(response.Body))
+	require.NoError(t, response.Body.Close())
+}
