@@ -2,14 +2,18 @@
 
 **Found by** a developer, by reading.
 
-**Symptom.** A waiting `Lock` or `Campaign` failed with `no leader`. Its key later held the name for as long as the lease was renewed.
+**Symptom.** A waiting `Lock` or `Campaign` fails with `no leader`. Its key later holds the name for as long as the lease is renewed, as with etcd.
 
-**Cause.** The call tried its cleanup once, and that needs the quorum too.
+**Cause.** The call tries its cleanup once, and that needs the quorum too.
 
-**Fix.** The member repeats a failed cleanup every 0.5 s, after the call has returned. It still deletes only a key that nobody has written since.
+**Open.** `concurrency.Mutex` and `concurrency.Election` use an existing key of their lease without a write, so nothing in the store distinguishes the key of a failed call from that of a holder.
+A key that stays is a delay, and a deleted one lets two clients hold the name.
 
-**Cost.** 2 KiB of resident memory for each pending cleanup. `concurrency.Mutex` takes over an existing key without a write, so a client must not use it with the lease and name of a failed `Lock` call; that window is now as long as the outage.
+**Failed attempts.**
 
-**Open.** The key stays if the member restarts first, or if the outcome of the write is unknown. Nothing in the store distinguishes it from the key of a holder.
+- Repeating the cleanup every 0.5 s after the call had returned. It deleted the key of a `Mutex` or an `Election` with the same lease, and a second client acquired the name. It was in no release.
+- Repeating it only while an older key exists. `Mutex` then reports an expired session, but `Election` does not read its key after its wait, and there were two leaders.
 
-**Tests.** `TestCallThatLosesItsQuorumLeavesNoKey`. `TestCallWhoseMemberRestartsLeavesNoKey` is expected to fail.
+The single cleanup has the same race with a caller that cancels its call and uses one of those types at once. It lasts for one write, as with etcd. Without that cleanup, every canceled call would block the name.
+
+**Tests.** `TestCallThatHasFailedDeletesNoKeyOfTheConcurrencyPackage` fails with either attempt. `TestCallThatLosesItsQuorumLeavesNoKey` and `TestCanceledCallDeletesNoKeyOfAMutex` are expected to fail.

@@ -2,6 +2,8 @@ package election_test
 
 import (
 	"bytes"
+	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"testing"
@@ -10,57 +12,119 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
 
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/tools/expectedfailure"
 )
 
-// failWaitingLock stops the second of two members while a Lock waits on the first.
-func failWaitingLock(t *testing.T) (_ []*membertest.Member, _ *client, holderID int64) {
-	members := membertest.StartCluster(t, 2)
-	c := newClient(t, members[0])
-	holderID = c.grantLease()
-	require.NoError(t, <-c.startLock(c.ctx, holderID))
-	waiting := c.startLock(clientv3.WithRequireLeader(c.ctx), c.grantLease())
-	// A call that has yet to learn of its write cannot delete its key.
-	require.Eventually(t, func() bool { return hasWatcher(members[0]) }, time.Minute, 10*time.Millisecond)
-	members[1].Stop()
-	require.ErrorIs(t, <-waiting, rpctypes.ErrGRPCNoLeader)
-	return members, c, holderID
+// waitingLock is a Lock call of waiterID that waits for holderID, on the first of two members.
+type waitingLock struct {
+	*client
+	members            []*membertest.Member
+	holderID, waiterID int64
+	result             <-chan error
 }
 
-func (c *client) requireOnlyKeyOf(leaseID int64, timeout time.Duration) {
-	require.Eventually(c.t, func() bool {
-		queue, err := c.Get(c.ctx, name, clientv3.WithPrefix())
-		return err == nil && len(queue.Kvs) == 1 && queue.Kvs[0].Lease == leaseID
-	}, timeout, 10*time.Millisecond, "the key of the failed call blocks the name")
+func startWaitingLock(t *testing.T) *waitingLock {
+	members := membertest.StartCluster(t, 2)
+	w := &waitingLock{client: newClient(t, members[0]), members: members}
+	w.holderID, w.waiterID = w.grantLease(), w.grantLease()
+	require.NoError(t, <-w.startLock(w.ctx, w.holderID))
+	w.result = w.startLock(clientv3.WithRequireLeader(w.ctx), w.waiterID)
+	// A call that has yet to learn of its write cannot delete its key.
+	w.waitForWatchers(1)
+	return w
+}
+
+// interruptQuorum returns once the call has failed, and the cluster serves again.
+func (w *waitingLock) interruptQuorum() {
+	w.members[1].Stop()
+	require.ErrorIs(w.t, <-w.result, rpctypes.ErrGRPCNoLeader)
+	w.members[1].Start()
+	w.members[0].WaitUntilReady()
+}
+
+func (w *waitingLock) waitForWatchers(watcherCount int) {
+	require.Eventually(w.t, func() bool {
+		response, err := http.Get(w.members[0].ClientURL + "/metrics")
+		if err != nil {
+			return false
+		}
+		defer func() { _ = response.Body.Close() }()
+		metrics, err := io.ReadAll(response.Body)
+		return err == nil && bytes.Contains(metrics, fmt.Appendf(nil, "\nlevee_watch_watchers %d\n", watcherCount))
+	}, time.Minute, 10*time.Millisecond)
+}
+
+func (c *client) newSession(leaseID int64) *concurrency.Session {
+	session, err := concurrency.NewSession(c.Client, concurrency.WithLease(clientv3.LeaseID(leaseID)), concurrency.WithContext(c.ctx))
+	require.NoError(c.t, err)
+	return session
+}
+
+// requireNameIsHeld requires that another lease cannot acquire the name for duration.
+func (c *client) requireNameIsHeld(duration time.Duration) {
+	mutex := concurrency.NewMutex(c.newSession(c.grantLease()), name)
+	for deadline := time.Now().Add(duration); ; time.Sleep(50 * time.Millisecond) {
+		require.ErrorIs(c.t, mutex.TryLock(c.ctx), concurrency.ErrLocked, "two clients hold the name")
+		if time.Now().After(deadline) {
+			return
+		}
+	}
+}
+
+// Mutex and Election use an existing key of their lease without a write, so no comparison shows that they have done so.
+func TestCallThatHasFailedDeletesNoKeyOfTheConcurrencyPackage(t *testing.T) {
+	t.Parallel()
+	for typeName, test := range map[string]struct {
+		acquireName func(context.Context, *concurrency.Session) error
+		// Election does not read its key after its wait, so it also misses a deletion that precedes the release.
+		releaseDelay time.Duration
+	}{
+		"Mutex": {func(ctx context.Context, s *concurrency.Session) error {
+			return concurrency.NewMutex(s, name).Lock(ctx)
+		}, 0},
+		"Election": {func(ctx context.Context, s *concurrency.Session) error {
+			return concurrency.NewElection(s, name).Campaign(ctx, "")
+		}, 2 * time.Second},
+	} {
+		t.Run(typeName, func(t *testing.T) {
+			t.Parallel()
+			w := startWaitingLock(t)
+			session := w.newSession(w.waiterID)
+			acquired := startCall(func() (any, error) { return nil, test.acquireName(w.ctx, session) })
+			w.waitForWatchers(2)
+			w.interruptQuorum()
+			w.requireNameIsHeld(test.releaseDelay)
+			require.NoError(t, w.releaseLock(w.holderID))
+			require.NoError(t, <-acquired)
+			w.requireNameIsHeld(2*time.Second - test.releaseDelay)
+		})
+	}
 }
 
 func TestCallThatLosesItsQuorumLeavesNoKey(t *testing.T) {
 	t.Parallel()
-	members, c, holderID := failWaitingLock(t)
-	members[1].Start()
-	c.requireOnlyKeyOf(holderID, time.Minute)
-}
-
-func TestCallWhoseMemberRestartsLeavesNoKey(t *testing.T) {
-	t.Parallel()
 	expectedfailure.Run(t, "the key of the failed call blocks the name", func(t *testing.T) {
-		members, c, holderID := failWaitingLock(t)
-		members[0].Stop()
-		members[0].Start()
-		members[1].Start()
-		members[0].WaitUntilReady()
-		c.requireOnlyKeyOf(holderID, 2*time.Second)
+		w := startWaitingLock(t)
+		w.interruptQuorum()
+		require.Eventually(t, func() bool {
+			queue, err := w.Get(w.ctx, name, clientv3.WithPrefix())
+			return err == nil && len(queue.Kvs) == 1 && queue.Kvs[0].Lease == w.holderID
+		}, 2*time.Second, 10*time.Millisecond, "the key of the failed call blocks the name")
 	})
 }
 
-func hasWatcher(member *membertest.Member) bool {
-	response, err := http.Get(member.ClientURL + "/metrics")
-	if err != nil {
-		return false
-	}
-	defer func() { _ = response.Body.Close() }()
-	metrics, err := io.ReadAll(response.Body)
-	return err == nil && bytes.Contains(metrics, []byte("\nlevee_watch_watchers 1\n"))
+// etcd deletes that key too.
+func TestCanceledCallDeletesNoKeyOfAMutex(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "two clients hold the name", func(t *testing.T) {
+		c := newClient(t, membertest.StartCluster(t, 1)[0])
+		leaseID := c.grantLease()
+		c.runLateCampaign(leaseID, 1, func() {
+			require.NoError(t, concurrency.NewMutex(c.newSession(leaseID), name).Lock(c.ctx))
+		})
+		c.requireNameIsHeld(0)
+	})
 }

@@ -31,12 +31,9 @@ func (c call) acquireName(name, value []byte, leaseID int64, errKeyDeleted error
 	c.ctx = api.ExemptFromRequestRate(c.ctx)
 	header, err := c.waitForOlderKeys(entry, errKeyDeleted)
 	if err = cmp.Or(err, c.ctx.Err()); err != nil {
-		// The caller may have lost its credentials or its permission.
+		// The caller may have lost its credentials or its permission. If this fails too, the key stays until its lease ends.
 		c.ctx = api.AttachRootIdentity(c.ctx)
-		cleanup := newCleanup(entry, writeRevision)
-		if _, cleanupErr := c.executeDetachedTxn(cleanup); cleanupErr != nil {
-			c.scheduleCleanup(cleanup)
-		}
+		_, _ = c.executeDetachedTxn(newCleanup(entry, writeRevision))
 	}
 	return entry, header, err
 }

@@ -23,10 +23,9 @@ const waitingCallBytes = 16 << 10
 // Service implements both services.
 type Service struct {
 	methodsByName map[string]api.Method
-	cleanups      cleanupQueue
 }
 
-// NewService takes the methods of api.Server. The caller must run RetryCleanups.
+// NewService takes the methods of api.Server.
 func NewService(methods []api.Method) *Service {
 	return &Service{methodsByName: api.IndexMethods(methods)}
 }

@@ -100,9 +100,7 @@ func (m *Member) startListeners(services *api.Server) error {
 		return err
 	}
 	methods := services.GetMethods()
-	elections := election.NewService(methods)
-	m.startTask(elections.RetryCleanups)
-	methods = append(methods, elections.GetMethods()...)
+	methods = append(methods, election.NewService(methods).GetMethods()...)
 	server := rpc.NewServer(rpc.Options{
 		Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes(), StallTimeout: settings.ListStallTimeout, GRPCReady: services.Started(),
 		KeepaliveMinTime: settings.KeepaliveMinTime, KeepaliveInterval: settings.KeepaliveInterval, KeepaliveTimeout: settings.KeepaliveTimeout,
