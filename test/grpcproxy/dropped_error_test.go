@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -40,7 +41,7 @@ func startMemberProcess(t *testing.T) *membertest.Member {
 	return member
 }
 
-// The proxy would drop the status of an eviction, so the member sends fragments.
+// The proxy would drop the status of an eviction, and no watch gets fragments that it has not requested. So the member cancels only that watch, as compacted.
 func TestOversizedRevisionDoesNotSilenceAProxy(t *testing.T) {
 	t.Parallel()
 	// The proxy adds prev_kv, so the revision of the deletion holds all values. They compress to a few MiB on disk.
@@ -67,7 +68,27 @@ func TestOversizedRevisionDoesNotSilenceAProxy(t *testing.T) {
 	writer.Watch(t.Context(), "large/", clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithRev(deleted.Header.Revision))
 	waitForMetric(t, members, `levee_watch_evictions_total{reason="oversized_revision"}`, 1)
 	requirePutEvent(t, members[0], responses)
-	require.Len(t, (<-deletions).Events, valueCount)
+	require.Equal(t, deleted.Header.Revision+1, (<-deletions).CompactRevision)
+
+	// This stream has the metadata of clientv3, but does not reassemble fragments.
+	stream, err := pb.NewWatchClient(writer.ActiveConnection()).Watch(t.Context())
+	require.NoError(t, err)
+	for _, request := range []*pb.WatchCreateRequest{
+		{Key: []byte("key")}, {Key: []byte("large/"), RangeEnd: []byte("large0"), PrevKv: true, StartRevision: deleted.Header.Revision},
+	} {
+		require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}))
+		_, err = stream.Recv()
+		require.NoError(t, err)
+	}
+	canceled, err := stream.Recv()
+	require.NoError(t, err)
+	require.True(t, canceled.Canceled && canceled.WatchId == 1 && len(canceled.Events) == 0, "fragment=%t", canceled.Fragment)
+	require.Contains(t, canceled.CancelReason, fmt.Sprint("fragment=true; last_delivered_revision=", deleted.Header.Revision-1))
+	_, err = writer.Put(t.Context(), "key", "")
+	require.NoError(t, err)
+	next, err := stream.Recv()
+	require.NoError(t, err)
+	require.Len(t, next.Events, 1)
 }
 
 // createWatchesUntilBlocked creates watches of "key" with a range end of 1 MiB until one waits for memory.

@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"levee.example/levee/internal/base/invariants"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/read/watch/history"
@@ -112,8 +114,7 @@ func (s *Stream) measureMessage() (waitReason, error) {
 	case result.Stop == history.StopAtCompacted:
 		w.isCompacted = true
 	case isFragment && !l.isFragmented && s.isGoClient && s.isShared.Load():
-		// An eviction would end the other watches. clientv3 reassembles fragments whether or not it requested them.
-		l.isFragmented, l.next, l.eventCount, l.sizeBytes, l.remainingBytes = true, l.query.From, 0, 0, 0
+		return s.cancelOversizedRevision()
 	case isFragment && !l.isFragmented:
 		s.evict(reasonOversizedRevision)
 	default:
@@ -267,6 +268,22 @@ func (s *Stream) cancelLargeRevision() (waitReason, error) {
 		s.endLargeRevision()
 	}
 	return reason, err
+}
+
+// cancelOversizedRevision ends a watcher without fragments as compacted, which is the only error of one watch that clientv3
+// and grpc-proxy report. An eviction would end the stream's other watches. If it must wait, measureMessage calls it again.
+func (s *Stream) cancelOversizedRevision() (waitReason, error) {
+	p, reason := s.reservePiece(maxControlResponseBytes)
+	if p == nil {
+		return reason, nil
+	}
+	w, revision := s.large.watcher, s.large.query.Last.Revision
+	s.removeWatcher(w)
+	s.endLargeRevision()
+	return waitNone, s.writeResponse(p, &pb.WatchResponse{
+		Header: &pb.ResponseHeader{}, WatchId: w.id, Canceled: true, CompactRevision: int64(revision + 1),
+		CancelReason: reasonOversizedRevision.getDescription() + "; " + formatDeliveredRevision(w.getDeliveredRevision()),
+	})
 }
 
 // endLargeRevision returns to stateEvents. It requires that no goroutine owns the spill.
