@@ -8,6 +8,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/server/member/membertest"
 )
@@ -36,7 +39,11 @@ func (c *cluster) requireNextEvent(responses clientv3.WatchChan, key string) {
 
 // openRawStream creates the watches of requests on a stream that never resumes.
 func (c *cluster) openRawStream(ctx context.Context, requests ...*pb.WatchCreateRequest) pb.Watch_WatchClient {
-	stream, err := pb.NewWatchClient(c.dialMember(c.members[0])).Watch(ctx)
+	return c.createRawWatches(ctx, c.dialMember(c.members[0]), requests...)
+}
+
+func (c *cluster) createRawWatches(ctx context.Context, connection *grpc.ClientConn, requests ...*pb.WatchCreateRequest) pb.Watch_WatchClient {
+	stream, err := pb.NewWatchClient(connection).Watch(ctx)
 	require.NoError(c.t, err)
 	for _, request := range requests {
 		require.NoError(c.t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}))
@@ -44,6 +51,11 @@ func (c *cluster) openRawStream(ctx context.Context, requests ...*pb.WatchCreate
 		require.True(c.t, response.Created && !response.Canceled, "response %v", response)
 	}
 	return stream
+}
+
+// dialAsLibrary puts userAgent before that of grpc-go.
+func (c *cluster) dialAsLibrary(userAgent string) *grpc.ClientConn {
+	return c.dialMember(c.members[0], grpc.WithUserAgent(userAgent))
 }
 
 func (c *cluster) receiveResponse(stream pb.Watch_WatchClient) *pb.WatchResponse {
@@ -55,13 +67,49 @@ func (c *cluster) receiveResponse(stream pb.Watch_WatchClient) *pb.WatchResponse
 func TestRevocationCancelsForbiddenWatchesWithoutEndingTheirStream(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	stream := c.openRawStream(c.authenticateUser(c.members[0], "alice"), &pb.WatchCreateRequest{Key: []byte("/a/key")}, &pb.WatchCreateRequest{Key: []byte("/b/key")})
+	connection := c.dialAsLibrary("grpc-java-netty/1.60.0")
+	stream := c.createRawWatches(c.authenticateUser(c.members[0], "alice"), connection, &pb.WatchCreateRequest{Key: []byte("/a/key")}, &pb.WatchCreateRequest{Key: []byte("/b/key")})
 	c.revokePrefix("/a/")
 	c.requireSuccess(c.root.Txn(c.ctx).Then(clientv3.OpPut("/a/key", ""), clientv3.OpPut("/b/key", "")).Commit())
 	canceled := c.receiveResponse(stream)
 	require.True(t, canceled.Canceled && canceled.WatchId == 0 && canceled.CompactRevision == 0, "response %v", canceled)
 	require.Equal(t, rpctypes.ErrGRPCPermissionDenied.Error(), canceled.CancelReason)
 	require.Equal(t, "/b/key", string(c.receiveResponse(stream).Events[0].Kv.Key))
+}
+
+// clientv3 with a stream interceptor has the headers of any user of grpc-go. It drops the reason of a cancellation.
+func TestClientV3WithAnInterceptorGetsItsDenial(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	settings := newClientConfig(c.members[0], "alice")
+	settings.DialOptions = append(settings.DialOptions, grpc.WithStreamInterceptor(
+		func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+			return open(ctx, description, connection, method, options...)
+		}))
+	alice, err := clientv3.New(settings)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = alice.Close() })
+	revoked, kept := c.startWatch(alice, "/a/"), c.startWatch(alice, "/b/")
+	c.compactOtherWrites()
+	c.revokePrefix("/a/")
+	requireWatchError(t, revoked, rpctypes.ErrPermissionDenied)
+	c.requireNextEvent(kept, "/b/key")
+}
+
+// python3-etcd3 ignores a cancellation without a compaction.
+func TestForbiddenWatchOfPythonEndsItsStream(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	for _, changeAuth := range []func(){
+		func() { c.requireSuccess(c.root.UserChangePassword(c.ctx, "alice", testPassword)) },
+		func() { c.revokePrefix("/a/") },
+	} {
+		stream := c.createRawWatches(c.authenticateUser(c.members[0], "alice"), c.dialAsLibrary("grpc-python/1.51.1"),
+			&pb.WatchCreateRequest{Key: []byte("/a/key")}, &pb.WatchCreateRequest{Key: []byte("/b/key")})
+		changeAuth()
+		_, err := stream.Recv()
+		require.Equal(t, codes.Unavailable, status.Code(err), "error %v", err)
+	}
 }
 
 func TestIdleWatchesOfClientV3OutliveAuthChangesAfterACompaction(t *testing.T) {

@@ -104,9 +104,18 @@ func (s *Stream) checkRevocation() {
 }
 
 // needsEndOfStream reports whether the client would miss the cancellation of a forbidden watcher.
-// clientv3 closes the channel without an error, and a caller of the gateway may wait for the end of the response.
+// etcd cancels a running watch only as compacted. At any other reason clientv3 closes the channel without
+// an error, and python3-etcd3 does nothing. A caller of the gateway may wait for the end of the response.
 func (s *Stream) needsEndOfStream() bool {
-	return s.clientKind == ClientV3 || s.clientKind == NonGRPCClient && len(s.revocation.forbiddenWatchers) == len(s.watchers)
+	forbidden := s.revocation.forbiddenWatchers
+	switch s.clientKind {
+	case Patroni:
+		return false // writeResponse ends its stream.
+	case NonGRPCClient:
+		return len(forbidden) == len(s.watchers)
+	default:
+		return !s.reportsCancellations && slices.ContainsFunc(forbidden, func(w forbiddenWatcher) bool { return !s.mayDropDenial(w.isProxy) })
+	}
 }
 
 // isCredentialDenial reports whether denial concerns the stream's credentials, and not the permissions of its user.

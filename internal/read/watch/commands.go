@@ -137,7 +137,7 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 		return nil, err
 	}
 	isProxy := s.isProxyRequest(request)
-	firstRevision, err := s.skipUnchangedHistory(keyRange, mvcc.Revision(request.StartRevision), isProxy)
+	firstRevision, err := s.skipUnchangedHistory(keyRange, mvcc.Revision(request.StartRevision))
 	if err != nil {
 		return nil, err
 	}
@@ -145,14 +145,17 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 	reservation, err := reserveBytes(s.transport.Context(), s.transport.GetClientID(), costBytes)
 	// Clients retry a failed stream by themselves, but that would restart its other watches.
 	// A watcher larger than the pool is refused at once, and a retry cannot succeed.
-	if errors.Is(err, budget.ErrExhausted) && (s.reservedWatcherCount.Load() > 0 || costBytes > s.hub.options.WatcherPool.GetLimitBytes()) {
+	if errors.Is(err, budget.ErrExhausted) && !s.dropsRefusals && (s.reservedWatcherCount.Load() > 0 || costBytes > s.hub.options.WatcherPool.GetLimitBytes()) {
 		return &command{kind: commandRefuse, refusalReason: rpctypes.ErrTooManyRequests.Error()}, nil
 	}
 	if err != nil {
 		return nil, err
 	}
 	if denial == "" {
-		denial = s.countWatcher()
+		if denial, err = s.countWatcher(); err != nil {
+			reservation.Release()
+			return nil, err
+		}
 	}
 	// grpc-proxy drops a refusal, so its watch is created and then canceled.
 	if denial != "" && !s.mayDropDenial(isProxy) {

@@ -47,7 +47,7 @@ func TestCompactedRangeWatchOfClientV3ResumesOnlyIfItsRangeIsUnchanged(t *testin
 		require.False(t, f.isPrefixResumed(name, startRevision), name)
 	}
 	require.False(t, f.isPrefixResumed("probe", 1), "a watch from revision 1 must report the compaction revision")
-	require.NotZero(t, f.resumeWatch(GRPCClient, "other client/", "other client0", startRevision).CompactRevision)
+	require.NotZero(t, f.resumeWatch(NonGRPCClient, "other client/", "other client0", startRevision).CompactRevision)
 }
 
 func TestRangeWatchDoesNotResumeAcrossUnknownHistory(t *testing.T) {

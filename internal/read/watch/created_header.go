@@ -11,6 +11,13 @@ func (s *Stream) SetUserAgent(userAgent string) {
 	s.isGoClient = strings.Contains(userAgent, "grpc-go")
 	// These are the gRPC libraries of npm's etcd3 and of jetcd.
 	s.resumesAtCreatedHeader = strings.Contains(userAgent, "grpc-node") || strings.Contains(userAgent, "grpc-java")
+	s.reportsCancellations = s.resumesAtCreatedHeader
+	s.dropsRefusals = strings.Contains(userAgent, "grpc-python")
+}
+
+// mayBeClientV3 is also true for a clientv3 whose stream interceptor was replaced, as in grpc-proxy. Nothing distinguishes that from other users of grpc-go.
+func (s *Stream) mayBeClientV3() bool {
+	return s.clientKind == ClientV3 || s.clientKind == GRPCClient && s.isGoClient
 }
 
 // getCreatedRevision returns the header revision of the response that creates w. etcd's is the current one, so a library

@@ -26,7 +26,7 @@ func (s *Stream) End(err error) {
 	if !s.ending.CompareAndSwap(nil, &ending{err: err}) {
 		return
 	}
-	if s.clientKind != ClientV3 {
+	if !s.mayBeClientV3() {
 		s.fail(err)
 		return
 	}
@@ -42,7 +42,7 @@ func (s *Stream) failLater(err error) {
 // sendFinalProgress is the only step after End. It notifies no watcher that could resume without
 // it, because a caller of clientv3 that has requested no notifications may not expect one.
 func (s *Stream) sendFinalProgress(e *ending) (waitReason, error) {
-	if s.clientKind != ClientV3 {
+	if !s.mayBeClientV3() {
 		return waitNone, e.err
 	}
 	if e.watchers == nil {

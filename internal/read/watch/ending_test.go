@@ -17,11 +17,35 @@ func (f *fixture) openStreamOf(client Client) *testStream {
 	return s.startServing(f.hub)
 }
 
+const pythonUserAgent = "grpc-python/1.51.1 grpc-c/29.0.0 (linux; chttp2)"
+
+func (f *fixture) openStreamWithUserAgent(userAgent string) *testStream {
+	s := newTestStream(f.t, f.hub)
+	s.userAgent = userAgent
+	return s.startServing(f.hub)
+}
+
+// grpc-proxy and a clientv3 with a stream interceptor lack the metadata of ClientV3.
+func TestIdleWatchOfAnyGoClientGetsItsProgressAndResumes(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{MonitorInterval: time.Minute})
+	startRevision := f.Put("barrier", "") + 1
+	s := f.openStreamOf(Client{Kind: GRPCClient})
+	idle := s.createWatch(newPrefixRequest("idle/", 0))
+	f.putKeys("other/", 3, 1)
+	f.Compact(mvcc.Revision(f.getRevision()))
+	f.waitForPublication()
+
+	f.hub.AbortStreams(errors.New("cause"))
+	s.requireNext(&pb.WatchResponse{Header: newTestHeader(f.getRevision()), WatchId: idle.WatchId})
+	require.Len(t, f.resumeWatch(GRPCClient, "barrier", "", startRevision).Events, 1)
+}
+
 func TestEndReportsProgressOnlyToWatchesOfClientV3ThatWouldResumeAsCompacted(t *testing.T) {
 	t.Parallel()
 	// The time limit of End must not depend on the machine's speed.
 	f, cause := newFixture(t, Options{MonitorInterval: time.Minute}), errors.New("cause")
-	clientV3, other := f.openStreamOf(Client{Kind: ClientV3}), f.openStream()
+	clientV3, other := f.openStreamOf(Client{Kind: ClientV3}), f.openStreamWithUserAgent(pythonUserAgent)
 	other.createWatch(newPrefixRequest("idle/", 0))
 	idle := clientV3.createWatch(newPrefixRequest("idle/", 0))
 	clientV3.createWatch(newPrefixRequest("busy/", 0))

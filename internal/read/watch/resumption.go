@@ -16,14 +16,11 @@ const (
 	resumptionRefused    = -2
 )
 
-// canSkipHistory reports whether skipUnchangedHistory applies to a watch for which isProxyRequest was isProxy.
-func (s *Stream) canSkipHistory(isProxy bool) bool { return s.clientKind == ClientV3 || isProxy }
-
 // skipUnchangedHistory returns the first revision that a watch of keys from startRevision needs. That is startRevision, unless it
 // is compacted and keys have provably not changed since. clientv3 resumes an idle watch there after any broken
 // stream. Its Barrier takes the compaction error for a release, and its naming package stops updating.
-func (s *Stream) skipUnchangedHistory(keys mvcc.KeyRange, startRevision mvcc.Revision, isProxy bool) (firstRevision mvcc.Revision, err error) {
-	if _, compacted := s.hub.options.Store.GetRevisions(); !s.canSkipHistory(isProxy) || startRevision == 0 || startRevision >= compacted {
+func (s *Stream) skipUnchangedHistory(keys mvcc.KeyRange, startRevision mvcc.Revision) (firstRevision mvcc.Revision, err error) {
+	if _, compacted := s.hub.options.Store.GetRevisions(); !s.mayBeClientV3() || startRevision == 0 || startRevision >= compacted {
 		return startRevision, nil
 	}
 	if firstRevision = startRevision; keys.IsSingleKey() {
@@ -63,7 +60,7 @@ func (s *Stream) skipUnchangedVersion(key []byte, startRevision mvcc.Revision) (
 // resumeOrCancelCompacted applies skipUnchangedHistory to w, whose cursor at nextRevision a compaction or a snapshot has passed.
 // The whole stream waits for that read, so the count of goroutines does not depend on the count of watchers.
 func (s *Stream) resumeOrCancelCompacted(w *watcher, nextRevision mvcc.Revision) (waitReason, error) {
-	if !s.canSkipHistory(w.isProxy) || w.hasForeignRevision || w.startRevision < s.getGapEnd(w) {
+	if !s.mayBeClientV3() || w.hasForeignRevision || w.startRevision < s.getGapEnd(w) {
 		return s.cancelCompacted(w)
 	}
 	switch skippedCount := w.skippedRevisionCount.Load(); skippedCount {
@@ -87,7 +84,7 @@ func (s *Stream) startResumption(w *watcher, nextRevision mvcc.Revision) {
 	keys := w.group.keyRange
 	w.skippedRevisionCount.Store(resumptionPending)
 	s.waiters.Go(func() {
-		revision, err := s.skipUnchangedHistory(keys, nextRevision, w.isProxy)
+		revision, err := s.skipUnchangedHistory(keys, nextRevision)
 		if err != nil {
 			s.fail(err)
 			return

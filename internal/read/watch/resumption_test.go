@@ -41,7 +41,7 @@ func TestCompactedWatchOfClientV3ResumesOnlyIfItsKeyIsUnchanged(t *testing.T) {
 		require.NotZero(t, f.resumeWatch(ClientV3, key, "", startRevision).CompactRevision, key)
 	}
 	require.NotZero(t, f.resumeWatch(ClientV3, "range", "s", startRevision).CompactRevision)
-	require.NotZero(t, f.resumeWatch(GRPCClient, "other client", "", startRevision).CompactRevision)
+	require.NotZero(t, f.resumeWatch(NonGRPCClient, "other client", "", startRevision).CompactRevision)
 }
 
 // writeInitialKeys returns a revision at which each key exists, and has no event.
@@ -68,7 +68,7 @@ func changeKeys(store *mvcctest.Fixture) (deletionRevision mvcc.Revision) {
 
 // requireOnlyUnchangedKeysResume watches the keys of writeInitialKeys from startRevision, and then calls removeHistory.
 func (f *fixture) requireOnlyUnchangedKeysResume(startRevision, deletionRevision mvcc.Revision, removeHistory func()) {
-	shared, other := f.openStreamOf(Client{Kind: ClientV3}), f.openStreamOf(Client{Kind: GRPCClient})
+	shared, other := f.openStreamOf(Client{Kind: ClientV3}), f.openStreamWithUserAgent(pythonUserAgent)
 	keys := map[int64]string{}
 	for _, key := range []string{"changed", "unchanged", "deleted", "deleted later", "recreated", "missing", "range"} {
 		request := &pb.WatchCreateRequest{Key: []byte(key), StartRevision: int64(startRevision), PrevKv: true}

@@ -54,7 +54,10 @@ type Stream struct {
 	resumesAtCreatedHeader bool
 	// isGoClient means that the user agent is grpc-go, as for clientv3 and grpc-proxy.
 	isGoClient bool
-	clientKind ClientKind
+	// reportsCancellations means that the library is known to pass the cancel_reason of a running watch to its caller.
+	// dropsRefusals means that it can be python3-etcd3, which takes a refused watch for a running one.
+	reportsCancellations, dropsRefusals bool
+	clientKind                          ClientKind
 	// isBackup is Client.IsBackup, within maxBackupStreamCount.
 	isBackup bool
 	sender
@@ -92,7 +95,7 @@ type Stream struct {
 type ClientKind uint8
 
 const (
-	// GRPCClient is any gRPC library but clientv3.
+	// GRPCClient is any gRPC caller without the metadata of clientv3.
 	GRPCClient ClientKind = iota
 	// ClientV3 is etcd's Go client, which resumes its watches by itself.
 	ClientV3

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"errors"
@@ -49,11 +50,13 @@ var lastClientID atomic.Uint64
 // piece is released when the client reads it, so a client that does not call
 // receive is stalled.
 type testStream struct {
-	t            testing.TB
-	sendPool     *budget.Pool
-	clientID     budget.ClientID
-	server       *Stream
-	client       Client
+	t        testing.TB
+	sendPool *budget.Pool
+	clientID budget.ClientID
+	server   *Stream
+	client   Client
+	// userAgent is that of grpc-go if it is empty.
+	userAgent    string
 	ctx          context.Context
 	cancel       context.CancelFunc
 	requests     chan *pb.WatchRequest
@@ -104,7 +107,7 @@ func (s *testStream) startServing(hub *Hub) *testStream {
 		if s.server == nil {
 			return
 		}
-		s.server.SetUserAgent("grpc-go/1.0")
+		s.server.SetUserAgent(cmp.Or(s.userAgent, "grpc-go/1.0"))
 		for s.result == nil {
 			s.result = s.server.HandleRequest()
 		}

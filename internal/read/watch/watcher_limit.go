@@ -2,7 +2,7 @@ package watch
 
 // WatcherLimit counts the watchers of a stream. It is safe for concurrent use, and does not block.
 type WatcherLimit interface {
-	// AddWatcher follows the authorization of a watch. An error refuses that watch, and leaves the others running.
+	// AddWatcher follows the authorization of a watch. An error refuses that watch, and leaves the others running unless the client would drop the refusal.
 	AddWatcher() error
 	// RemoveWatcher follows each successful AddWatcher once.
 	RemoveWatcher()
@@ -11,14 +11,15 @@ type WatcherLimit interface {
 // SetWatcherLimit must precede HandleRequest. Without it, only memory limits the watchers.
 func (s *Stream) SetWatcherLimit(limit WatcherLimit) { s.watcherLimit = limit }
 
-// countWatcher returns "" if the stream may have another watcher.
-func (s *Stream) countWatcher() (denial string) {
-	if s.watcherLimit != nil {
-		if err := s.watcherLimit.AddWatcher(); err != nil {
-			return err.Error()
-		}
+// countWatcher returns "" and nil if the stream may have another watcher. An error ends the stream.
+func (s *Stream) countWatcher() (denial string, err error) {
+	if s.watcherLimit == nil {
+		return "", nil
 	}
-	return ""
+	if err = s.watcherLimit.AddWatcher(); err == nil || s.dropsRefusals {
+		return "", err
+	}
+	return err.Error(), nil
 }
 
 // releaseWatcherCharges returns what prepareCreate has acquired for w.

@@ -59,3 +59,16 @@ func TestProxyWatchAboveTheLimitIsCanceledAsCompacted(t *testing.T) {
 	require.Equal(t, nextID, response.WatchId)
 	require.Len(t, response.Events, 1)
 }
+
+// python3-etcd3 takes a refusal for the creation of its watch.
+func TestWatchOfPythonAboveTheLimitEndsItsStream(t *testing.T) {
+	t.Parallel()
+	s, limit := newFixture(t, Options{}).openStreamWithUserAgent(pythonUserAgent), new(singleWatcherLimit)
+	s.server.SetWatcherLimit(limit)
+	request := &pb.WatchCreateRequest{Key: []byte("a")}
+	s.createWatch(request)
+	s.sendCreate(request)
+	_, err := s.receive()
+	require.ErrorIs(t, err, errTooManyWatchers)
+	require.Zero(t, limit.watcherCount.Load())
+}

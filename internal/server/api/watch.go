@@ -15,6 +15,7 @@ import (
 
 	"levee.example/levee/internal/read/watch"
 	"levee.example/levee/internal/server/rpc"
+	"levee.example/levee/internal/tenant"
 	"levee.example/levee/internal/transfer/changes"
 )
 
@@ -93,6 +94,8 @@ func convertWatchError(err error) error {
 		return errors.Join(newEvictionStatus(eviction), eviction) // The client gets the status, and classifyOutcome the cause.
 	case errors.Is(err, watch.ErrClosed):
 		return rpctypes.ErrGRPCStopped
+	case errors.Is(err, tenant.ErrLimitExceeded):
+		return status.Error(codes.ResourceExhausted, err.Error())
 	case errors.Is(err, watch.ErrAborted):
 		return status.Errorf(codes.Unavailable, "levee: %v", err)
 	}
