@@ -60,29 +60,29 @@ func TestPausedClientWithoutDiskOrMemoryDelaysNoReclamation(t *testing.T) {
 	})
 }
 
-func checkSnapshotEndsNoStream(t *testing.T, sendPoolBytes int64) {
+func checkSnapshotEndsNoStream(t *testing.T, sendPoolBytes int64, drainTimeout time.Duration) {
 	f, c, puts := pauseClientWithoutASpill(t, sendPoolBytes)
 	leader := mvcctest.New(t, mvcctest.Options{})
 	leader.Apply(puts...)
 	putKeys(leader, "busy/", len(puts), 10)
 	leader.Flush()
 	leader.CompactPhysically(leader.Put("other", "1"))
-	if sendPoolBytes == largeSendPoolBytes {
-		// A member also waits for its pins before it installs a snapshot.
-		defer f.Store.DrainPins(t.Context())()
-	}
+	// A member also waits for its pins before it installs a snapshot.
+	ctx, cancel := context.WithTimeout(t.Context(), drainTimeout)
+	defer cancel()
+	defer f.Store.DrainPins(ctx)()
 	f.InstallSnapshot(leader)
 	require.NoError(t, c.receiveAll(), "the snapshot has ended the stream")
 }
 
 func TestSnapshotAfterAFailedSpillEndsNoStream(t *testing.T) {
 	t.Parallel()
-	checkSnapshotEndsNoStream(t, largeSendPoolBytes)
+	checkSnapshotEndsNoStream(t, largeSendPoolBytes, testTimeout)
 }
 
 func TestSnapshotWithoutDiskOrMemoryEndsNoStream(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "the snapshot has ended the stream", func(t *testing.T) { checkSnapshotEndsNoStream(t, smallSendPoolBytes) })
+	expectedfailure.Run(t, "the snapshot has ended the stream", func(t *testing.T) { checkSnapshotEndsNoStream(t, smallSendPoolBytes, 2*time.Second) })
 }
 
 func TestFragmentsFollowAMessageThatWasCopiedToMemory(t *testing.T) {
