@@ -31,11 +31,13 @@ type Connection struct {
 	memory         connectionMemory
 	streams        streamTable
 	receiveWindow  receiveWindow
-	pacer          inputPacer
-	control        controlQueue
-	writer         frameWriter
-	floodLimit     floodLimit
-	shutdown       shutdown
+	// raisedWindowBytes is the argument of RaiseStreamWindow, or zero. It replaces options.StreamWindowBytes.
+	raisedWindowBytes int
+	pacer             inputPacer
+	control           controlQueue
+	writer            frameWriter
+	floodLimit        floodLimit
+	shutdown          shutdown
 }
 
 // NewConnection reserves a connection's memory, or returns budget.ErrExhausted. options must be valid.
@@ -133,6 +135,21 @@ func (c *Connection) GrantUnlimitedCredit() {
 	if !c.receiveWindow.hasUnlimitedCredit {
 		c.receiveWindow.hasUnlimitedCredit = true
 		c.control.addWindowUpdate(0, UnlimitedWindowBytes)
+	}
+}
+
+// RaiseStreamWindow gives each open and later stream a window of sizeBytes, and prevents pacing, which would lower it.
+// sizeBytes must exceed HTTP/2's default. The call has no effect after an earlier one, or during pacing.
+func (c *Connection) RaiseStreamWindow(sizeBytes int) {
+	c.mutex.Lock()
+	defer c.unlock()
+	if c.raisedWindowBytes > 0 || c.pacer.isActive {
+		return
+	}
+	c.raisedWindowBytes = sizeBytes
+	c.control.addSettings(0, http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(sizeBytes)})
+	for _, stream := range c.streams.byID {
+		stream.input.raiseInitialWindow(sizeBytes)
 	}
 }
 

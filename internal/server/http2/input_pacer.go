@@ -149,6 +149,9 @@ func (c *Connection) acknowledgeMarkerLocked(payload [8]byte) {
 
 // samplePacerLocked starts, adjusts or stops pacing.
 func (c *Connection) samplePacerLocked(now time.Time) {
+	if c.raisedWindowBytes > 0 {
+		return
+	}
 	hasChanged := c.pacer.takeSample(now, &c.receiveWindow)
 	initialBytes, extensionBytes := c.options.StreamWindowBytes, 0
 	if c.pacer.isActive {

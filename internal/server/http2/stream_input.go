@@ -48,6 +48,8 @@ func (c *Connection) newStreamInputLocked(hasAcknowledgement bool) streamInput {
 	}
 	if c.pacer.isActive {
 		input.lowerInitialWindow(pacedWindowBytes)
+	} else if c.raisedWindowBytes > 0 {
+		input.raiseInitialWindow(c.raisedWindowBytes)
 	}
 	return input
 }
@@ -78,6 +80,12 @@ func (i *streamInput) lowerInitialWindow(sizeBytes int) {
 	i.initialWindowBytes -= differenceBytes
 	i.creditBytes -= differenceBytes
 	i.toleranceBytes += differenceBytes
+}
+
+// raiseInitialWindow requires that sizeBytes is the highest setting that the client has received, and the last.
+func (i *streamInput) raiseInitialWindow(sizeBytes int) {
+	i.creditBytes += sizeBytes - i.initialWindowBytes
+	i.windowBytes, i.initialWindowBytes, i.toleranceBytes = max(i.windowBytes, sizeBytes), sizeBytes, 0
 }
 
 func (i *streamInput) isOpen() bool { return !i.hasEnded && i.stopError == nil }

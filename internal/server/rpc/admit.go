@@ -37,6 +37,7 @@ func (c *connection) admitStream(opened *http2.Stream) {
 		return
 	}
 	s := &Stream{connection: c, method: method, id: opened.GetID(), transport: call, openTime: c.server.getRunningTime()}
+	s.raiseProxiedWindows()
 	c.startCall(&s.call, method, call.GetMetadata)
 	isAccepted := call.Accept((*streamAccount)(s))
 	if !isAccepted && s.waitForAdmission() {

@@ -7,7 +7,7 @@ import "levee.example/levee/internal/server/http2"
 const (
 	// renewalWindowBytes is the window of a renewal stream, whose requests are small and many.
 	renewalWindowBytes = 64 << 10
-	// proxiedWindowBytes is the window of a proxy's connection with a renewal stream, which is the least that pacing lets it have in transit.
+	// proxiedWindowBytes is the window of a proxy's connection, apart from its unlimited credit. Each quarter of it causes an update.
 	proxiedWindowBytes = 4 << 20
 )
 
@@ -22,8 +22,6 @@ func (s *Stream) setRequestWindow() {
 			// HAProxy stops reading a connection while one of its streams is full. If renewals waited for credit while
 			// their responses do, neither update would be read. So only memory limits a backlog, by a refusal of its stream.
 			windowBytes = http2.UnlimitedWindowBytes
-			t.ExtendReceiveWindow(proxiedWindowBytes)
-			t.GrantUnlimitedCredit()
 		}
 	}
 	stream.GrowWindow(windowBytes)

@@ -43,7 +43,11 @@ func TestOnlyProxiedRenewalsOfGRPCGoGetLargeWindows(t *testing.T) {
 		client := server.dialUnread(t)
 		require.NoError(t, client.WriteSettings(test.settings...))
 		streamBytes, connectionBytes := client.openRenewalStream(test.userAgent)
-		require.Equal(t, test.expectedStreamBytes, server.server.transportOptions.StreamWindowBytes+streamBytes, name)
+		initialBytes := server.server.transportOptions.StreamWindowBytes
+		if name == "proxy" {
+			initialBytes = server.server.getProxiedStreamWindowBytes()
+		}
+		require.Equal(t, test.expectedStreamBytes, initialBytes+streamBytes, name)
 		require.Equal(t, test.expectedConnectionBytes, defaultWindowBytes+connectionBytes, name)
 	}
 }

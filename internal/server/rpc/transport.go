@@ -26,6 +26,8 @@ type transport struct {
 	// startTime and repetitions belong to the reader.
 	startTime   time.Time
 	repetitions repetitions
+	// hasProxiedWindows belongs to the reader, and is set by raiseProxiedWindows.
+	hasProxiedWindows bool
 	// isLocalReader is set by Stream.MarkLocalReader.
 	isLocalReader atomic.Bool
 	// progressTime is the running time at which readEndOffset last passed a multiple of inputProgressBytes, or zero.

@@ -1,0 +1,62 @@
+package rpc
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+
+	"levee.example/levee/internal/server/http2/grpccall"
+)
+
+// openProxiedStream returns the window that a proxy's first stream has caused.
+func (c *rawClient) openProxiedStream() (streamID uint32, windowBytes int) {
+	require.NoError(c.t, c.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}))
+	c.readUntilAcknowledgement()
+	streamID = c.openStream("user-agent", "grpc-go/1")
+	windowSizes := c.readWindowSettings()
+	require.Len(c.t, windowSizes, 1)
+	return streamID, int(windowSizes[0])
+}
+
+// HAProxy can deadlock if a request waits for a WINDOW_UPDATE frame.
+func TestProxiedRequestNeedsNoWindowUpdateAndIsCharged(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, waitForEnd)
+	client, pool := server.dialUnread(t), server.plan.Writes.Streams
+	streamID, windowBytes := client.openProxiedStream()
+	require.GreaterOrEqual(t, windowBytes, maxMessageBytes+grpccall.MessagePrefixBytes)
+
+	const sentBytes = 4 * defaultWindowBytes
+	for frame := range slices.Chunk(make([]byte, sentBytes), maxFramePayloadBytes) {
+		require.NoError(t, client.WriteData(streamID, false, frame))
+	}
+	waitUntil(t, func() bool {
+		return pool.GetUsedBytes()+server.plan.Writes.PausedInput.GetUsedBytes() >= sentBytes
+	})
+}
+
+func TestProxiedRequestsBeyondTheirMemoryAreRefused(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, waitForEnd)
+	client, pools := server.dialUnread(t), server.plan.Writes
+	streamID, windowBytes := client.openProxiedStream()
+	limitBytes := pools.Streams.GetLimitBytes() + pools.PausedInput.GetLimitBytes()
+	for sentBytes := 0; int64(sentBytes) <= limitBytes; sentBytes += windowBytes {
+		for frame := range slices.Chunk(make([]byte, windowBytes), maxFramePayloadBytes) {
+			require.NoError(t, client.WriteData(streamID, false, frame))
+		}
+		streamID = client.openStream("user-agent", "grpc-go/1")
+	}
+	for {
+		frame, err := client.ReadFrame()
+		require.NoError(t, err)
+		if reset, isReset := frame.(*http2.RSTStreamFrame); isReset {
+			require.NotEqual(t, http2.ErrCodeFlowControl, reset.ErrCode)
+			return
+		} else if _, isStatus := frame.(*http2.HeadersFrame); isStatus {
+			return
+		}
+	}
+}
