@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -158,26 +159,46 @@ func (w *workload) stopAndVerify() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	require.NoError(t, w.watchErr)
-	for revision, expected := range w.acknowledged {
-		require.Equal(t, expected, w.watched[revision], "revision %d", revision)
-	}
-	expectedKeys, actualKeys := map[string]uint64{}, map[string]uint64{}
-	for _, revision := range slices.Sorted(maps.Keys(w.watched)) {
-		for _, event := range w.watched[revision] {
-			if revision <= last.Header.Revision {
-				expectedKeys[event.key] = event.valueHash
-			}
-		}
-	}
-	maps.DeleteFunc(expectedKeys, func(_ string, valueHash uint64) bool { return valueHash == 0 })
+	require.NoError(t, checkWrites(w.acknowledged, w.watched))
 	stored, err := w.client.Get(t.Context(), workloadPrefix, clientv3.WithPrefix(), clientv3.WithRev(last.Header.Revision))
 	require.NoError(t, err)
-	for _, keyValue := range stored.Kvs {
-		actualKeys[string(keyValue.Key)] = xxhash.Sum64(keyValue.Value)
-	}
-	require.Equal(t, expectedKeys, actualKeys)
+	actualKeys := hashValues(stored)
+	require.Equal(t, replayEvents(w.watched, last.Header.Revision), actualKeys)
 	require.Contains(t, actualKeys, renewedKey)
 	renewal, err := w.client.KeepAliveOnce(t.Context(), w.renewedLease)
 	require.NoError(t, err)
 	require.Equal(t, w.renewedTTLSeconds, renewal.TTL)
+}
+
+var errLostWrite = errors.New("an acknowledged write is lost")
+
+func checkWrites(acknowledged, watched map[int64][]change) error {
+	for revision, expected := range acknowledged {
+		if !slices.Equal(expected, watched[revision]) {
+			return fmt.Errorf("%w: revision %d has the events %v, expected %v", errLostWrite, revision, watched[revision], expected)
+		}
+	}
+	return nil
+}
+
+// replayEvents returns the hash of each key's value at lastRevision.
+func replayEvents(watched map[int64][]change, lastRevision int64) map[string]uint64 {
+	valueHashes := map[string]uint64{}
+	for _, revision := range slices.Sorted(maps.Keys(watched)) {
+		for _, event := range watched[revision] {
+			if revision <= lastRevision {
+				valueHashes[event.key] = event.valueHash
+			}
+		}
+	}
+	maps.DeleteFunc(valueHashes, func(_ string, valueHash uint64) bool { return valueHash == 0 })
+	return valueHashes
+}
+
+func hashValues(response *clientv3.GetResponse) map[string]uint64 {
+	valueHashes := map[string]uint64{}
+	for _, keyValue := range response.Kvs {
+		valueHashes[string(keyValue.Key)] = xxhash.Sum64(keyValue.Value)
+	}
+	return valueHashes
 }
