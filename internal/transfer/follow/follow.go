@@ -75,10 +75,11 @@ func runMigration(ctx context.Context, options Options, prepareTarget func(*migr
 	if m.targetClusterID = m.target.clusterID.Load(); err == nil && prepareTarget != nil {
 		status, err = prepareTarget(m, status)
 	}
+	if err == nil && status.Phase != changes.Promoted {
+		status, err = m.connectToSource(ctx, sourceConnection, status)
+	}
 	if err == nil && status.Phase == changes.Promoted {
 		err = m.checkEarlierCutover(ctx, sourceConnection, status)
-	} else if err == nil {
-		err = m.connectToSource(ctx, sourceConnection, status)
 	}
 	if err == nil {
 		err = run(m, status)
@@ -116,20 +117,23 @@ func (c *connection) identifyTarget(ctx context.Context) (status changes.Status,
 	return status, nil
 }
 
-func (m *migration) connectToSource(ctx context.Context, sourceConnection *connection, status changes.Status) (err error) {
+// connectToSource returns the target's status, which has the phase changes.Promoted if that has begun meanwhile.
+func (m *migration) connectToSource(ctx context.Context, sourceConnection *connection, status changes.Status) (changes.Status, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
-	switch m.source, err = identifySource(ctx, sourceConnection); {
+	switch status, err := m.identifySourceUnlessPromoted(ctx, sourceConnection, status); {
+	case status.Phase == changes.Promoted:
+		return status, nil
 	case err != nil && status.Phase == changes.Stopping:
-		return fmt.Errorf("%w\n%s", err, stoppingAdvice)
+		return status, fmt.Errorf("%w\n%s", err, stoppingAdvice)
 	case err != nil:
-		return err
+		return status, err
 	case m.source.getClusterID() == m.targetClusterID:
-		return fmt.Errorf("--source-endpoints and --endpoints name the same cluster, %x", m.targetClusterID)
+		return status, fmt.Errorf("--source-endpoints and --endpoints name the same cluster, %x", m.targetClusterID)
 	case status.Phase.IsFollowing() && m.source.getClusterID() != status.SourceClusterID:
-		return fmt.Errorf("the target follows cluster %x, and the source is cluster %x", status.SourceClusterID, m.source.getClusterID())
+		return status, fmt.Errorf("the target follows cluster %x, and the source is cluster %x", status.SourceClusterID, m.source.getClusterID())
 	default:
-		return nil
+		return status, nil
 	}
 }
 

@@ -1,0 +1,31 @@
+package follow
+
+import (
+	"context"
+	"sync"
+
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/transfer/changes"
+)
+
+// identifySourceUnlessPromoted sets m.source. The source may be stopped by a cutover that still runs, so the wait for it ends once
+// the target is promoted. With an error, latest is the target's last known status; otherwise it is previous.
+func (m *migration) identifySourceUnlessPromoted(ctx context.Context, sourceConnection *connection, previous changes.Status) (latest changes.Status, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var poller sync.WaitGroup
+	latest = previous
+	poller.Go(func() {
+		defer cancel()
+		for latest.Phase != changes.Promoted && wait.SleepFor(ctx, lagCheckInterval) == nil {
+			if status, err := m.target.readStatus(ctx); err == nil {
+				latest = status
+			}
+		}
+	})
+	m.source, err = identifySource(ctx, sourceConnection)
+	cancel()
+	if poller.Wait(); err == nil {
+		return previous, nil
+	}
+	return latest, err
+}
