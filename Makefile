@@ -1,5 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 ETCD_VERSION := v3.7.4
+ETCD_3_5_VERSION := v3.5.37
+ETCD_3_6_VERSION := v3.6.18
 RELEASE_0_1_0_COMMIT := 9b7248bcbfa4f652404bc668d41e56ad308359ef
 RELEASE_0_2_0_COMMIT := 4b7c485c5e88f63a41b039913b49b7ffa6b22a39
 RELEASE_0_3_0_COMMIT := f969b639c32b78769acbc2b820ed340afd3b99ec
@@ -11,6 +13,8 @@ SEAWEEDFS_VERSION := 4.18
 KUBE_APISERVERS ?= bin/kube-apiserver-1.34 bin/kube-apiserver-1.37
 # The arguments of `make storm`, such as STORM_FLAGS=production. By default, 100 controllers each list 300 MB from members of 256 MiB.
 STORM_FLAGS ?= --scale=0.05 --prefixes=1 --controllers=100 --memory-limit=256MiB --warm-up=5s
+# The arguments of `make migration-fault-test`. Each parallel case preallocates up to 1.6 GiB of disk space.
+MIGRATION_FAULT_FLAGS ?= -parallel 8 -fault-seed 0
 # The archives that `make dist` builds, as GOOS-GOARCH.
 DIST_PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 # Without cgo the binaries are static, and need no cross compiler. With it, only this machine's platform can be built.
@@ -25,7 +29,7 @@ export PATH := $(CURDIR)/bin:$(PATH)
 # every thread of the process, and multiplies its page faults. Both are slow in a virtual machine.
 export GORACE := clear_shadow_mmap_threshold=1073741824
 
-.PHONY: build storm test quick-test lint unit-test protocol-test simulation-test cluster-test kubernetes-test kube-apiserver-test s3-test patroni-test format-fixtures dist clean
+.PHONY: build storm test quick-test lint unit-test protocol-test simulation-test cluster-test kubernetes-test kube-apiserver-test s3-test patroni-test migration-fault-test format-fixtures dist clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -83,6 +87,11 @@ s3-test: bin/weed
 patroni-test:
 	go test -tags patroni -count=1 -parallel 14 ./test/patroni
 
+# Every fault at every step of a cutover and of a reload, from each source. cluster-test runs four of these cases.
+migration-fault-test: bin/etcd-3.5 bin/etcd-3.6 bin/etcd bin/etcdutl
+	go test -tags invariants -count=1 -timeout 2h ./test/migration -run TestMigrationSurvivesAFaultAtEachStep \
+		-fault-sources etcd-3.5,etcd-3.6,etcd,levee $(MIGRATION_FAULT_FLAGS)
+
 # It refuses a released version, because those fixtures stand for data that users have.
 format-fixtures:
 	go test ./test/formats -run TestWriteFixtures -count=1 -write-fixtures
@@ -112,6 +121,13 @@ bin/etcd bin/etcdctl bin/etcdutl &:
 		go build -mod=mod -o ../etcd go.etcd.io/etcd/server/v3 && \
 		go build -mod=mod -o ../etcdutl go.etcd.io/etcd/etcdutl/v3 && \
 		go build -mod=mod -o ../etcdctl go.etcd.io/etcd/etcdctl/v3
+
+# The earlier sources of `make migration-fault-test`.
+bin/etcd-3.5 bin/etcd-3.6: bin/etcd-%:
+	rm -rf $@-module && mkdir -p $@-module
+	cd $@-module && go mod init etcd-reference && go get go.etcd.io/etcd/server/v3@$(ETCD_$(subst .,_,$*)_VERSION) && \
+		go build -mod=mod -o $(CURDIR)/$@ go.etcd.io/etcd/server/v3
+	rm -r $@-module
 
 # The releases that the upgrade tests start from. They are built from git history, so the clone must not be shallow.
 bin/levee-0.1.0 bin/levee-0.2.0 bin/levee-0.3.0 bin/levee-0.4.0: bin/levee-%:

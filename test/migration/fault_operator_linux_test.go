@@ -1,0 +1,174 @@
+package migration
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/tools/localcluster"
+	"levee.example/levee/internal/transfer/changes"
+)
+
+const (
+	// stepTimeout only ends a test that hangs.
+	stepTimeout = 3 * time.Minute
+	// maxCutoverCount allows for cutovers that fail without a fault, as during an election.
+	maxCutoverCount = 5
+	// The stop command prints these lines.
+	stopStartedLine, stopFinishedLine = "the stop command has started", "the stop command has sent its signals"
+)
+
+// stoppingRemedy is one of the choices that docs/migration.md gives the operator in the phase changes.Stopping.
+type stoppingRemedy string
+
+const (
+	promoteRemedy stoppingRemedy = "promote"
+	abortRemedy   stoppingRemedy = "abort"
+	repeatRemedy  stoppingRemedy = "repeat"
+)
+
+// operator follows docs/migration.md. It is also the service manager that the stop command asks to stop the source.
+type operator struct {
+	*testbed
+	migrator migrator
+	clients  *faultClients
+	// needsStopCommand is false for a cutover from Levee that leaves the source running.
+	needsStopCommand bool
+	stopSignal       syscall.Signal
+	// stopRequestPath exists while a stop command waits. isStopDelayed keeps it waiting.
+	stopRequestPath string
+	isStopDelayed   bool
+	// stoppedMembers stay stopped until startSource.
+	stoppedMembers []*localcluster.Member
+}
+
+// waitUntil serves the stop command meanwhile.
+func (o *operator) waitUntil(description string, isReached func() bool) {
+	for deadline := time.Now().Add(stepTimeout); !isReached(); time.Sleep(pollInterval) {
+		require.True(o.t, time.Now().Before(deadline), "timeout of the wait for %s", description)
+		o.serveStopRequest()
+	}
+}
+
+// waitForLine reports whether command prints text before it exits. It serves the stop command meanwhile.
+func (o *operator) waitForLine(command *process, text string) bool {
+	for deadline := time.Now().Add(stepTimeout); ; {
+		select {
+		case line, isOpen := <-command.lines:
+			if !isOpen || strings.Contains(line, text) {
+				return isOpen
+			}
+		case <-time.After(pollInterval):
+			require.True(o.t, time.Now().Before(deadline), "timeout of the wait for %q", text)
+			if text != stopStartedLine {
+				o.serveStopRequest()
+			}
+		}
+	}
+}
+
+// serveStopRequest omits the members that a fault makes unreachable, and still lets the stop command succeed.
+func (o *operator) serveStopRequest() {
+	if _, err := os.Stat(o.stopRequestPath); err != nil || o.isStopDelayed {
+		return
+	}
+	for _, m := range o.source.GetMembers() {
+		processID := m.GetProcessID()
+		if processID != 0 && slices.Contains(o.faultyMembers, m) {
+			continue
+		}
+		if o.stoppedMembers = append(o.stoppedMembers, m); processID != 0 {
+			_ = syscall.Kill(processID, o.stopSignal) // It may have exited.
+		}
+	}
+	require.NoError(o.t, os.Remove(o.stopRequestPath))
+}
+
+func (o *operator) startFollower() *process {
+	return o.addCommand(followerSubject, o.migrator.startCommand())
+}
+
+func (o *operator) startCutover(flags ...string) *process {
+	directory := o.t.TempDir()
+	if o.stopRequestPath = filepath.Join(directory, "stop-request"); o.needsStopCommand {
+		flags = append(flags, "--stop-source-command", fmt.Sprintf("touch '%[1]s'; echo %[2]s; while [ -e '%[1]s' ]; do sleep 0.02; done; echo %[3]s",
+			o.stopRequestPath, stopStartedLine, stopFinishedLine))
+	}
+	command := o.addCommand(cutoverSubject, o.migrator.startCommand(append([]string{"cutover"}, flags...)...))
+	// This ends a stop command, for which the cleanup of command would wait.
+	o.t.Cleanup(func() { require.NoError(o.t, os.RemoveAll(directory)) })
+	return command
+}
+
+// waitForCutover returns once the command and its stop command have exited.
+func (o *operator) waitForCutover() {
+	command := o.commands[cutoverSubject]
+	o.waitUntil("the exit of the cutover", command.hasExited)
+	o.serveStopRequest()
+	if command.waitForExit() == nil {
+		require.Equal(o.t, changes.Promoted, readPhase(o.t, o.target.GetEndpoints()), "the cutover has reported a success")
+	}
+}
+
+// restartKilledMembers requires that no member has exited by itself.
+func (o *operator) restartKilledMembers() {
+	for _, c := range []*proxiedCluster{o.source, o.target} {
+		for _, m := range c.GetMembers() {
+			if !slices.Contains(o.stoppedMembers, m) && !m.IsRunning() {
+				require.NoError(o.t, m.GetExitError())
+				o.startMember(c, m)
+			}
+		}
+	}
+}
+
+func (o *operator) startSource() {
+	for _, m := range o.stoppedMembers {
+		require.NoError(o.t, m.Kill())
+		o.startMember(o.source, m)
+	}
+	o.stoppedMembers = nil
+}
+
+func (o *operator) waitForWrites() {
+	expectedCount := o.clients.getWriteCount() + 10
+	o.waitUntil("acknowledged writes", func() bool { return o.clients.getWriteCount() >= expectedCount })
+}
+
+// completeMigration returns once the target serves. Each step that does not promote it must let the source serve again.
+func (o *operator) completeMigration(remedy stoppingRemedy) {
+	o.stopSignal = syscall.SIGKILL
+	for cutoverCount := 0; ; cutoverCount++ {
+		phase := readPhase(o.t, o.target.GetEndpoints())
+		if phase == changes.Promoted {
+			return
+		}
+		require.Less(o.t, cutoverCount, maxCutoverCount)
+		if phase == changes.Stopping {
+			o.t.Logf("remedy: %s", remedy)
+		}
+		if phase == changes.Stopping && remedy == promoteRemedy {
+			for _, m := range o.source.GetMembers() {
+				require.NoError(o.t, m.Kill())
+			}
+			o.stoppedMembers = o.source.GetMembers()
+			runProgram(o.t, o.migrator.binary, "migrate", "promote", "--endpoints", strings.Join(o.target.GetEndpoints(), ","))
+			continue
+		}
+		o.startSource()
+		if phase == changes.Stopping && remedy == abortRemedy {
+			require.NoError(o.t, o.addCommand(cutoverSubject, o.migrator.startCommand("abort")).waitForExit())
+		}
+		if phase != changes.Stopping || remedy == abortRemedy {
+			o.waitForWrites()
+		}
+		o.startCutover()
+		o.waitForCutover()
+	}
+}
