@@ -14,7 +14,7 @@ KUBE_APISERVERS ?= bin/kube-apiserver-1.34 bin/kube-apiserver-1.37
 # The arguments of `make storm`, such as STORM_FLAGS=production. By default, 100 controllers each list 300 MB from members of 256 MiB.
 STORM_FLAGS ?= --scale=0.05 --prefixes=1 --controllers=100 --memory-limit=256MiB --warm-up=5s
 # The arguments of `make migration-fault-test`. Each parallel case preallocates up to 1.6 GiB of disk space.
-MIGRATION_FAULT_FLAGS ?= -parallel 8 -fault-seed 0
+MIGRATION_FAULT_FLAGS ?= -parallel 12 -fault-seed 0
 # The archives that `make dist` builds, as GOOS-GOARCH.
 DIST_PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 # Without cgo the binaries are static, and need no cross compiler. With it, only this machine's platform can be built.
