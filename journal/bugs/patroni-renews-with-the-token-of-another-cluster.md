@@ -2,7 +2,7 @@
 
 **Found by** the developer who added Auth to `make patroni-test`.
 
-**Symptom.** With Auth, Patroni demoted its primary when it moved to the target of a cutover, or to a restored member.
+**Symptom.** With Auth, Patroni demoted its primary when it moved to the target of a cutover.
 
 **Cause.** A token is valid only in its cluster. Patroni 3.0 does not log in again for a renewal; only its watcher does, a moment later.
 

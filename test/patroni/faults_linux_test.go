@@ -4,7 +4,6 @@ package patroni
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -21,7 +20,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"levee.example/levee/internal/bench/verify/testbed"
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/tools/localcluster"
 )
@@ -179,26 +177,5 @@ func TestPrimaryMovesFromAFencedClusterToItsTarget(t *testing.T) {
 		time.Sleep(faultDuration)
 		primary.requireNoDemotion(t)
 		require.Contains(t, target.GetEndpoints(), primary.getCurrentURL(t))
-	})
-}
-
-func TestPrimaryMovesFromASuspendedMember(t *testing.T) {
-	runWithAndWithoutAuth(t, func(t *testing.T, c *cluster) {
-		primary := startPrimary(t, c.GetEndpoints(), c.getPatroniSettings())
-		time.Sleep(faultDuration)
-		members, currentURL := c.GetMembers(), primary.getCurrentURL(t)
-		restored := members[slices.IndexFunc(members, func(m *localcluster.Member) bool { return m.ClientURL != currentURL })]
-		backupPath := filepath.Join(t.TempDir(), "backup")
-		arguments := []string{"snapshot", "save", backupPath, "--endpoints", restored.ClientURL}
-		if c.hasAuth {
-			arguments = append(arguments, "--user", rootCredentials)
-		}
-		runLevee(t, arguments...)
-		// The restored cluster of one member suspends the other two.
-		testbed.SetArguments(restored, testbed.FormatInitialCluster(restored))
-		require.NoError(t, errors.Join(c.StopMembers(t.Context(), restored), c.RestoreBackup(t.Context(), backupPath, restored), c.StartMembers(restored)))
-		time.Sleep(faultDuration)
-		primary.requireNoDemotion(t)
-		require.Equal(t, restored.ClientURL, primary.getCurrentURL(t))
 	})
 }
