@@ -8,6 +8,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"levee.example/levee/internal/server/http2/grpccall"
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // openProxiedStream returns the window that a proxy's first stream has caused.
@@ -59,4 +60,16 @@ func TestProxiedRequestsBeyondTheirMemoryAreRefused(t *testing.T) {
 			return
 		}
 	}
+}
+
+// These libraries send SETTINGS_ENABLE_PUSH without a proxy too, and a direct burst must wait in its client.
+func TestProxiedRequestOfAnotherLibraryNeedsNoWindowUpdate(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "the request must wait for credit", func(t *testing.T) {
+		client := startServer(t, waitForEnd).dialUnread(t)
+		require.NoError(t, client.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}))
+		client.readUntilAcknowledgement()
+		client.openStream("user-agent", "grpc-python/1")
+		require.NotEmpty(t, client.readWindowSettings(), "the request must wait for credit")
+	})
 }
