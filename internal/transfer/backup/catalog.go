@@ -121,12 +121,12 @@ func (c *catalog) getLastIndex() segmentIndex {
 
 // getNewestSnapshot returns the zero Snapshot if there is none.
 func (c *catalog) getNewestSnapshot() Snapshot {
-	snapshot, _ := c.findLastSnapshot(func(Snapshot) bool { return true })
+	snapshot, _ := findLastSnapshot(c.snapshots, func(Snapshot) bool { return true })
 	return snapshot
 }
 
-func (c *catalog) findLastSnapshot(isEligible func(Snapshot) bool) (_ Snapshot, isFound bool) {
-	for _, snapshot := range slices.Backward(c.snapshots) {
+func findLastSnapshot(snapshots []Snapshot, isEligible func(Snapshot) bool) (_ Snapshot, isFound bool) {
+	for _, snapshot := range slices.Backward(snapshots) {
 		if isEligible(snapshot) {
 			return snapshot, true
 		}

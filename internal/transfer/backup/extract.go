@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,59 +60,47 @@ func Extract(ctx context.Context, options ExtractOptions) (snapshot.Status, erro
 	if err != nil {
 		return snapshot.Status{}, err
 	}
-	base, err := archive.selectSnapshot(options.Point)
+	bases, err := archive.selectBases(ctx, options)
 	if err != nil {
 		return snapshot.Status{}, err
 	}
-	if options.Point.Revision != 0 && !options.Point.Time.IsZero() {
+	if options.Point.Revision != 0 {
 		options.Point.Time = time.Time{}
-		return extractFromSnapshot(ctx, options, &archive, base)
 	}
-	superseded, err := archive.listSupersededSnapshots(ctx, options, base)
-	if err != nil {
-		return snapshot.Status{}, err
-	}
-	status, err := extractFromSnapshot(ctx, options, &archive, base)
-	for ; errors.Is(err, ErrNotArchived) && len(superseded) > 0; superseded = superseded[1:] {
-		status, err = extractFromSnapshot(ctx, options, &archive, superseded[0])
+	status, err := extractFromSnapshot(ctx, options, &archive, bases[0])
+	for ; errors.Is(err, ErrNotArchived) && len(bases) > 1; bases = bases[1:] {
+		status, err = extractFromSnapshot(ctx, options, &archive, bases[1])
 	}
 	return status, err
 }
 
-// listSupersededSnapshots returns a snapshot of each chain before that of base that reaches Point.Revision, newest first.
-// The chain of a cluster that went back starts below the end of its predecessor. It fails if two histories have written that revision.
-func (c *catalog) listSupersededSnapshots(ctx context.Context, options ExtractOptions, base Snapshot) (superseded []Snapshot, _ error) {
-	readRecord := func(index segmentIndex) (record segmentRecord, err error) {
-		err = readSegment(ctx, options.Store, filepath.Dir(options.OutputPath), index, func(s *segment) error {
-			record = s.segmentRecord
-			return nil
-		})
-		// Retention or damage has ended the earlier chains.
-		if isArchiveDefect(err) {
-			err = nil
-		}
-		return record, err
+// selectBases returns at least one snapshot from which to try options.Point, newest first.
+// The chain of a restored cluster starts below the end of its predecessor, and skips the revisions in between.
+func (c *catalog) selectBases(ctx context.Context, options ExtractOptions) ([]Snapshot, error) {
+	point := options.Point
+	base, err := c.selectSnapshot(point)
+	if err != nil || point.Revision == 0 {
+		return []Snapshot{base}, err
 	}
-	target := options.Point.Revision
-	if target == 0 {
-		return nil, nil
+	chains, err := c.readChains(ctx, options.Store, filepath.Dir(options.OutputPath))
+	if err != nil {
+		return nil, err
 	}
-	current, err := readRecord(base.firstIndex)
-	for last := current; err == nil && last.ChainIndex > 1; {
-		if last, err = readRecord(last.ChainIndex - 1); last.LastRevision < target {
-			continue
+	if !point.Time.IsZero() {
+		if chains, err = selectHistory(chains, point.Time); err != nil {
+			return nil, err
 		}
-		earlier, isFound := c.findLastSnapshot(func(s Snapshot) bool { return s.firstIndex <= last.Index && s.Revision <= target })
-		if !isFound || earlier.firstIndex < last.ChainIndex {
-			continue
+		var snapshots []Snapshot
+		for _, selected := range chains {
+			snapshots = append(snapshots, selected.snapshots...)
 		}
-		if current.isRollbackOf(last) && last.LastRevision > base.Revision {
-			return nil, fmt.Errorf("%w: the cluster went back from revision %d after %s, so two histories can have revision %d; select one by adding --time",
-				ErrNotArchived, last.LastRevision, FormatTime(last.EndTime), target)
+		var isFound bool
+		if base, isFound = findLastSnapshot(snapshots, func(s Snapshot) bool { return s.Revision <= point.Revision }); !isFound {
+			return nil, fmt.Errorf("%w: it has the history of %s only from revision %d on", ErrNotArchived, FormatTime(point.Time), snapshots[0].Revision)
 		}
-		superseded = append(superseded, earlier)
 	}
-	return superseded, err
+	bases, err := listBases(chains, point.Revision)
+	return slices.Compact(append([]Snapshot{base}, bases...)), err
 }
 
 func extractFromSnapshot(ctx context.Context, options ExtractOptions, archive *catalog, base Snapshot) (_ snapshot.Status, err error) {
@@ -137,7 +126,7 @@ func extractFromSnapshot(ctx context.Context, options ExtractOptions, archive *c
 
 // selectSnapshot returns the newest snapshot that is not after point.
 func (c *catalog) selectSnapshot(point Point) (Snapshot, error) {
-	base, isFound := c.findLastSnapshot(func(s Snapshot) bool {
+	base, isFound := findLastSnapshot(c.snapshots, func(s Snapshot) bool {
 		return (point.Revision == 0 || s.Revision <= point.Revision) && (point.Time.IsZero() || !s.Time.After(point.Time))
 	})
 	if len(c.snapshots) == 0 {

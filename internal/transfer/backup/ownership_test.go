@@ -141,6 +141,7 @@ func TestCloneWithTheSameIDsAndOtherWritesStartsAChain(t *testing.T) {
 	}
 	clone.options.Store = original.options.Store
 	clone.startRecording()
+	clone.requireExtractError(backup.Point{Revision: 2}, "two histories")
 	path, _, err := extractPoint(t, clone.options.Store, backup.Point{})
 	require.NoError(t, err)
 	require.Equal(t, readKeys(t, clone.client, 0), readFileKeys(t, path))
@@ -198,6 +199,7 @@ func TestTimeSelectsOneOfTwoHistories(t *testing.T) {
 	f.startRecording()
 	f.putKey("new/1", "")
 	f.putKey("new/2", "")
+	newTime := time.Now()
 	f.waitUntilArchived()
 	f.requireExtractError(backup.Point{Revision: revision}, "two histories")
 	for _, point := range []backup.Point{{Time: idleTime}, {Time: idleTime, Revision: revision}} {
@@ -205,7 +207,7 @@ func TestTimeSelectsOneOfTwoHistories(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, readFileKeys(t, path))
 	}
-	path, _, err := extractPoint(t, store, backup.Point{Time: time.Now(), Revision: revision})
+	path, _, err := extractPoint(t, store, backup.Point{Time: newTime, Revision: revision})
 	require.NoError(t, err)
 	require.Equal(t, readKeys(t, f.client, revision), readFileKeys(t, path))
 }

@@ -126,7 +126,7 @@ func (r *recorder) newSession(ctx context.Context, archive catalog, isCompacted 
 	}
 	open := segmentRecord{
 		Index: archive.getLastIndex() + 1, ChainIndex: last.ChainIndex, ClusterID: r.reader.GetClusterID(), HistoryID: r.reader.GetHistoryID(), AfterRevision: last.LastRevision,
-		GapTime: last.GapTime,
+		GapTime: last.GapTime, HasDiverged: last.HasDiverged,
 	}
 	if err := r.checkSuccession(ctx, &archive, last, open, revision); err != nil {
 		return nil, err
@@ -138,14 +138,14 @@ func (r *recorder) newSession(ctx context.Context, archive catalog, isCompacted 
 	r.applyRetention(ctx)
 	// The cluster was idle until then, and the previous session has not stored its marks.
 	wasIdle := last.Index != 0 && archive.head.CompleteTime.After(last.EndTime)
-	startsChain := isCompacted || open.isRollbackOf(last) || last.ClusterID != open.ClusterID
-	if !startsChain && revision >= last.LastRevision {
-		if startsChain, err = r.lacksLastEvent(ctx, last); err != nil {
+	hasDiverged := false
+	if last.ClusterID == open.ClusterID && revision >= last.LastRevision {
+		if hasDiverged, err = r.lacksLastEvent(ctx, last); err != nil {
 			return nil, err
 		}
 	}
-	if startsChain {
-		if open.ChainIndex, open.AfterRevision = open.Index, revision; open.Index > 1 {
+	if isCompacted || hasDiverged || open.isRollbackOf(last) || last.ClusterID != open.ClusterID {
+		if open.ChainIndex, open.AfterRevision, open.HasDiverged = open.Index, revision, hasDiverged; open.Index > 1 {
 			open.GapTime = time.Now().UTC()
 		}
 		if wasIdle && last.ChainIndex <= archive.getNewestSnapshot().firstIndex {

@@ -85,7 +85,7 @@ func (r *recorder) deleteExpiredObjects(ctx context.Context) error {
 	if err != nil || len(archive.snapshots) == 0 {
 		return err
 	}
-	oldest, isFound := archive.findLastSnapshot(func(s Snapshot) bool { return time.Since(s.Time) >= r.Retention })
+	oldest, isFound := findLastSnapshot(archive.snapshots, func(s Snapshot) bool { return time.Since(s.Time) >= r.Retention })
 	if !isFound {
 		oldest = archive.snapshots[0]
 	}
