@@ -54,6 +54,8 @@ type backupFile struct {
 	sizeBytes int64
 	// acceptsPartialLoad skips checkNotLoading, because later changes can complete the load.
 	acceptsPartialLoad bool
+	// skipsValues skips mvcc.Store.VerifyValues, whose reads are random. The caller's reads verify the values that it needs.
+	skipsValues bool
 	// hasHash is false for a truncated file, and for the database in etcd's data directory.
 	hasHash bool
 
@@ -213,7 +215,7 @@ func verifyArchiveInPlace(file *backupFile, reader *archive.Reader) (vfs.FS, err
 	if err := reader.Verify(); err != nil {
 		return nil, err
 	}
-	return fs, verifyBackupContents(file.ctx, fs, "", reader.Manifest, statusIndexBytes, file.acceptsPartialLoad, file.reportProgress)
+	return fs, verifyBackupContents(file, fs, "", reader.Manifest, statusIndexBytes)
 }
 
 // readEtcdStatus counts keys without remembering them. A finished compaction

@@ -87,13 +87,9 @@ func (c Contents) getHighestRevision() mvcc.Revision {
 
 func (c Contents) visitInRevisionOrder(ctx context.Context, sortPath string, memoryBytes int64, isSelected func(key []byte) bool, visit func(etcdfile.Event) error) error {
 	addKeys := func(addRow rowFunc) error {
-		return c.visitVersions(ctx, mvcc.KeyRange{}, func(versions []mvcc.Version) (addErr error) {
-			versions = slices.DeleteFunc(versions, func(version mvcc.Version) bool { return !isSelected(version.Key) })
-			err := c.store.ReadValues(versions, func(index int, value []byte) {
-				sequence, err := binary.Append(nil, binary.BigEndian, versions[index].Sequence)
-				addErr = cmp.Or(addErr, err, addRow(sequence, versions[index].AppendKeyValue(nil, value, 0)))
-			})
-			return errors.Join(err, addErr)
+		return c.readValuesSequentially(ctx, memoryBytes/2, isSelected, func(version *mvcc.Version, value []byte) error {
+			sequence, err := binary.Append(nil, binary.BigEndian, version.Sequence)
+			return cmp.Or(err, addRow(sequence, version.AppendKeyValue(nil, value, 0)))
 		})
 	}
 	return sortRows(ctx, sortPath, memoryBytes, addKeys, func(sequence, keyValue []byte) error {

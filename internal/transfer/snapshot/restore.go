@@ -146,7 +146,7 @@ func (r *restorer) extractFile(file *backupFile) (digest []byte, err error) {
 			return nil, err
 		}
 		verifyState := func() error {
-			return verifyBackupContents(file.ctx, r.options.FS, r.staged.Path, reader.Manifest, r.options.IndexBytes, file.acceptsPartialLoad, file.reportProgress)
+			return verifyBackupContents(file, r.options.FS, r.staged.Path, reader.Manifest, r.options.IndexBytes)
 		}
 		if err := extractArchive(r.directory, r.staged, reader, 0, func(step func() error) error { return step() }, verifyState); err != nil {
 			return nil, err

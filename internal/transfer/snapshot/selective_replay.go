@@ -22,7 +22,7 @@ const (
 // ReplaySelectively is Replay for a backup that is not on the disk. It stores only the versions that the output has, so its temporary
 // files are in proportion to that. It is slower: it reads backup several times, sorts its keys, and calls options.ReadChanges twice.
 func ReplaySelectively(ctx context.Context, backup *io.SectionReader, options ReplayOptions) error {
-	file := &backupFile{file: backup, ctx: ctx, reportProgress: options.ReportProgress, hash: sha256.New()}
+	file := &backupFile{file: backup, ctx: ctx, reportProgress: options.ReportProgress, hash: sha256.New(), skipsValues: true}
 	if err := file.detectFormat(backup.Size()); err != nil {
 		return err
 	} else if file.format != FormatLevee {

@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,19 +28,22 @@ func compareState(store *mvcc.Store, manifest *archive.Manifest) error {
 
 // verifyBackupContents is verifyState that also reads every retained value. A backup has no peer to
 // recover from, and a member of an earlier release can have lost values long before it sent the backup.
-func verifyBackupContents(ctx context.Context, fs vfs.FS, directory string, manifest *archive.Manifest, indexBytes int64, acceptsPartialLoad bool, reportProgress ProgressFunc) error {
+func verifyBackupContents(file *backupFile, fs vfs.FS, directory string, manifest *archive.Manifest, indexBytes int64) error {
 	return markArchiveDamage(integrity.InspectGeneration(fs, directory, indexBytes, func(store *mvcc.Store) error {
 		if err := compareState(store, manifest); err != nil {
 			return err
 		}
-		if !acceptsPartialLoad {
+		if !file.acceptsPartialLoad {
 			if err := checkNotLoading(store); err != nil {
 				return err
 			}
 		}
-		return store.VerifyValues(ctx, func(readBytes int64) {
+		if file.skipsValues {
+			return nil
+		}
+		return store.VerifyValues(file.ctx, func(readBytes int64) {
 			totalBytes := manifest.GetContentSizeBytes()
-			reportProgress.reportProgress("verifying values", min(readBytes, totalBytes), totalBytes)
+			file.reportProgress.reportProgress("verifying values", min(readBytes, totalBytes), totalBytes)
 		})
 	}))
 }

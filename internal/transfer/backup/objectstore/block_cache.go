@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	cachedBlockBytes    = 512 << 10
-	maxCachedBlockCount = 32
+	cachedBlockBytes = 256 << 10
+	// A scan in key order needs one block of each run of the value store, of which a busy member has up to 48.
+	maxCachedBlockCount = 64
 )
 
 // blockCache turns the small reads of an object into few requests.
