@@ -243,17 +243,25 @@ func TestCommandOfAnotherHistoryLeavesAnArchiveInUse(t *testing.T) {
 func TestSecondCommandOfOneHistoryLeavesAnArchiveInUse(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.options.Interval = 2 * time.Second
+	// The retention of the second command would delete the first snapshot.
+	f.options.SnapshotInterval = time.Millisecond
+	stopRecording := f.startRecording()
+	f.waitUntil(func() bool { return len(f.listObjects("snapshots")) >= 2 })
+	stopRecording()
+	f.options.Interval, f.options.SnapshotInterval = 2*time.Second, time.Hour
 	f.startRecordingWithoutWaiting()
+	snapshots := f.listObjects("snapshots")
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	second := f.options
+	second.Retention = time.Millisecond
 	second.WorkDirectory, second.Store = t.TempDir(), faultyStore{Store: f.options.Store, fault: func(name string) error {
 		t.Errorf("the second command writes %s", name)
 		cancel()
 		return context.Canceled
 	}}
 	require.ErrorIs(t, backup.Record(ctx, second), backup.ErrOtherWriter)
+	require.Equal(t, snapshots, f.listObjects("snapshots"))
 }
 
 func TestArchiveContinuesAfterARestoreThatKeepsItsRevisions(t *testing.T) {

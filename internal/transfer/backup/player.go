@@ -18,6 +18,8 @@ const (
 	maxMarkDistance = 100 * time.Millisecond
 	// maxStandbyMarkDistance includes the delay of a standby behind its source.
 	maxStandbyMarkDistance = 500 * time.Millisecond
+	// maxSettingsAge is how long into an outage the leases, users, roles and tenants from before it are restored. No revision shows their changes.
+	maxSettingsAge = 3 * time.Second
 )
 
 // noTarget is the target revision while it is unknown.
@@ -193,6 +195,10 @@ func (p *player) readTimeMarks(s *segment, isAfterTime bool) error {
 	if !covering.coversTime(p.Point.Time) {
 		return fmt.Errorf("%w: `levee backup` did not reach the cluster in time, or that was a standby and behind its source, between %s (revision %d) and %s; use --revision",
 			ErrNotArchived, FormatTime(covering.getCompleteTime()), p.target, FormatTime(nextMark.Time))
+	}
+	if !s.OutageTime.IsZero() && min(p.Point.Time.Sub(s.OutageTime), p.Point.Time.Sub(p.base.Time)) > maxSettingsAge {
+		return fmt.Errorf("%w: `levee backup` did not reach the cluster between %s and %s, so it lacks the leases, users and tenants of that time; use one of those times, or --revision %d",
+			ErrNotArchived, FormatTime(s.OutageTime), FormatTime(s.EndTime), p.target)
 	}
 	return nil
 }

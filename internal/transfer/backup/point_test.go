@@ -53,6 +53,21 @@ func TestTimeThatWouldOmitASecondOfWritesIsRefused(t *testing.T) {
 	f.requireExtractError(point, "did not reach the cluster")
 }
 
+func TestTimeInsideAnOutageIsRefusedAlthoughNoKeyHasChanged(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startRecording()()
+	_, err := f.client.UserAdd(t.Context(), "alice", "password")
+	require.NoError(t, err)
+	time.Sleep(3 * time.Second)
+	outageTime := time.Now()
+	f.startRecording()
+	laterTime := time.Now()
+	f.waitUntilArchived()
+	f.requireExtractError(backup.Point{Time: outageTime}, "lacks the leases, users and tenants")
+	f.extractRevision(backup.Point{Time: laterTime})
+}
+
 func TestExtractWithoutASnapshotCopyKeepsLeasesAndUsers(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -57,6 +57,8 @@ type segmentRecord struct {
 	PreviousChainTime time.Time `json:"previous_chain_time,omitzero"`
 	// GapTime is when the chain began, unless it is the archive's first.
 	GapTime time.Time `json:"gap_time,omitzero"`
+	// OutageTime, if not zero, is the start of an interval above maxSettingsAge without a mark, which has ended in this segment.
+	OutageTime time.Time `json:"outage_time,omitzero"`
 	// HasDiverged, throughout a chain, means that the cluster had another write in place of the last one of the preceding chain.
 	HasDiverged bool `json:"has_diverged,omitzero"`
 	// AllLeasesSince, if not zero, means that the segments from that index through this one have a SetLease for every lease that exists.

@@ -44,6 +44,8 @@ type session struct {
 	writeErr error
 	// pendingReads has the start time and the result of the reads of the revision that head.CompleteTime does not include.
 	pendingReads []timeMark
+	// lastMarkTime is zero before the archive's first mark.
+	lastMarkTime time.Time
 	// isStandby is that of the last mark. hasPromotion means that the open segment has the first mark after a standby's.
 	// It must then be stored before the head advances, or the head would cover the time in which the standby was behind.
 	isStandby, hasPromotion bool
@@ -59,7 +61,7 @@ func newSession(r *recorder, open segmentRecord, archive *catalog) (*session, er
 	s := &session{
 		recorder: r, segmentFull: wait.NewSignal(), segmentEnded: wait.NewSignal(), writer: writer, open: open, leases: newLeaseTable(open.Index),
 		head:           head{LastIndex: open.Index - 1, CompleteTime: archive.head.CompleteTime, IsStandby: archive.head.IsStandby},
-		newestSnapshot: archive.getNewestSnapshot(), isStandby: archive.head.IsStandby,
+		newestSnapshot: archive.getNewestSnapshot(), isStandby: archive.head.IsStandby, lastMarkTime: archive.head.CompleteTime,
 	}
 	s.storedIndex.Store(int64(s.head.LastIndex))
 	if open.Index == open.ChainIndex {
@@ -141,7 +143,12 @@ func (s *session) recordTimeMarks(ctx context.Context) error {
 			return err
 		}
 		s.mutex.Lock()
-		s.open.TimeMarks = appendTimeMark(s.open.TimeMarks, timeMark{Time: time.Now().UTC(), Revision: read.Revision, StartTime: read.Time.UTC(), IsStandby: read.IsStandby})
+		markTime := time.Now().UTC()
+		if s.open.OutageTime.IsZero() && markTime.Sub(s.lastMarkTime) > maxSettingsAge {
+			s.open.OutageTime = s.lastMarkTime
+		}
+		s.lastMarkTime = markTime
+		s.open.TimeMarks = appendTimeMark(s.open.TimeMarks, timeMark{Time: markTime, Revision: read.Revision, StartTime: read.Time.UTC(), IsStandby: read.IsStandby})
 		s.pendingReads = appendTimeMark(s.pendingReads, timeMark{Time: read.Time.UTC(), Revision: read.Revision, IsStandby: read.IsStandby})
 		s.isStandby, s.hasPromotion = read.IsStandby, s.hasPromotion || s.isStandby && !read.IsStandby
 		s.mutex.Unlock()
@@ -212,17 +219,22 @@ func (s *session) endOpenSegment(ctx context.Context) (segmentRecord, *os.File, 
 	ttlSeconds, _ := s.reader.ReadLeaseTTLs(ctx, ids)
 	s.addLeasesLocked(ids, ttlSeconds)
 	record := s.open
-	if isEmpty := s.writer.sizeBytes == 0 && record.LastRevision == record.AfterRevision && record.AllLeasesSince == 0 && !s.hasPromotion; s.writeErr != nil || isEmpty && record.Index != record.ChainIndex {
+	if isEmpty := s.writer.sizeBytes == 0 && record.LastRevision == record.AfterRevision && record.AllLeasesSince == 0 && !s.hasUncoveredTimeLocked(); s.writeErr != nil || isEmpty && record.Index != record.ChainIndex {
 		return record, nil, s.writeErr
 	}
 	record.EndTime = time.Now().UTC()
 	file, err := s.writer.endSegment(record)
 	s.open.Index, s.open.AfterRevision, s.open.TimeMarks, s.open.AllLeasesSince = record.Index+1, record.LastRevision, nil, 0
-	s.open.PreviousChainTime, s.hasPromotion = time.Time{}, false
+	s.open.PreviousChainTime, s.open.OutageTime, s.hasPromotion = time.Time{}, time.Time{}, false
 	if s.writeErr = err; err == nil {
 		s.writeErr = s.writer.beginSegment(s.WorkDirectory)
 	}
 	return record, file, s.writeErr
+}
+
+// hasUncoveredTimeLocked reports whether only the open segment shows that a time cannot be restored. The head must not pass that time before it is stored.
+func (s *session) hasUncoveredTimeLocked() bool {
+	return s.hasPromotion || !s.open.OutageTime.IsZero()
 }
 
 // advanceHead takes the record of the last stored revisions. They cannot be restored before their chain has a snapshot.
@@ -232,7 +244,7 @@ func (s *session) advanceHead(stored segmentRecord) {
 	if s.newestSnapshot.firstIndex > 0 {
 		s.head.SnapshotName = s.newestSnapshot.GetName()
 	}
-	for ; !s.hasPromotion && len(s.pendingReads) > 0 && s.pendingReads[0].Revision <= stored.LastRevision; s.pendingReads = s.pendingReads[1:] {
+	for ; !s.hasUncoveredTimeLocked() && len(s.pendingReads) > 0 && s.pendingReads[0].Revision <= stored.LastRevision; s.pendingReads = s.pendingReads[1:] {
 		if s.newestSnapshot.firstIndex >= stored.ChainIndex {
 			s.head.CompleteTime, s.head.IsStandby = s.pendingReads[0].Time, s.pendingReads[0].IsStandby
 		}
