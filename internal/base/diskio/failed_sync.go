@@ -4,13 +4,14 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 // WithFullSyncHandler returns fs with syncs that call handleFailure, which may block, before they return the error of a full disk.
 // It leaves out the optional files of SpaceWaiter, whose writers free their space after an error.
-func WithFullSyncHandler(fs vfs.FS, handleFailure func()) vfs.FS {
+// Pebble cannot survive that error for its manifest, whose bytes are therefore written and synced again, until a call has returned isFinal.
+func WithFullSyncHandler(fs vfs.FS, handleFailure func() (isFinal bool)) vfs.FS {
 	return syncHandlerFS{fs, handleFailure}
 }
 
 type syncHandlerFS struct {
 	vfs.FS
-	handleFailure func()
+	handleFailure func() (isFinal bool)
 }
 
 func (f syncHandlerFS) wrapFile(file vfs.File, err error, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -22,6 +23,9 @@ func (f syncHandlerFS) wrapFile(file vfs.File, err error, category vfs.DiskWrite
 
 func (f syncHandlerFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(path, category)
+	if err == nil && category == manifestCategory {
+		return &rewritingFile{File: file, handleFailure: f.handleFailure}, nil
+	}
 	return f.wrapFile(file, err, category)
 }
 
@@ -39,7 +43,7 @@ func (f syncHandlerFS) Unwrap() vfs.FS { return f.FS }
 
 type syncHandlerFile struct {
 	vfs.File
-	handleFailure func()
+	handleFailure func() (isFinal bool)
 }
 
 func (f syncHandlerFile) handleResult(err error) error {

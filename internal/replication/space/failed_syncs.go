@@ -20,15 +20,18 @@ const (
 // delaySyncErrors returns fs on which a sync that finds no space acts like one on a hung disk, until a restart can succeed.
 // It then returns its error. So the member serves reads meanwhile, and nothing ever relies on that sync.
 func (d *Disk) delaySyncErrors(fs vfs.FS) vfs.FS {
-	return diskio.WithFullSyncHandler(fs, func() {
-		for d.hasStarted.Load() && !d.IsStopping() && d.probeSync(fs) {
+	return diskio.WithFullSyncHandler(fs, func() (isFinal bool) {
+		isWaiting := func() bool { return d.hasStarted.Load() && !d.IsStopping() }
+		for isWaiting() && d.probeSync(fs) {
 			d.AbortBackups()
 			for range syncProbeInterval / writeRetryInterval {
 				if !d.waitForSpace(false) {
-					return
+					return true
 				}
 			}
 		}
+		// The delay also limits the attempts of a file that fails although the probe succeeds.
+		return !isWaiting() || !d.waitForSpace(false)
 	})
 }
 
