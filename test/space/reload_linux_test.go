@@ -8,9 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
 )
 
@@ -67,4 +69,56 @@ func TestReloadStartsOnlyIfItFitsTheDisks(t *testing.T) {
 	}
 	require.ErrorIs(t, copySource(), context.Canceled)
 	requireTargetKeyCount(newKeyCount)
+}
+
+func TestReloadIsDiscardedOnlyIfTheEarlierKeysFitTheDisk(t *testing.T) {
+	const keyCount = 50
+	target := startCluster(t, 1, 128<<20)
+	member := target.getLeader()
+	connection := target.openClient(member).ActiveConnection()
+	sendRequest := func(request changes.Request) (changes.Status, error) {
+		response := &wrapperspb.BytesValue{}
+		if err := connection.Invoke(target.newContext(), changes.FullMethodName, wrapperspb.Bytes(request.AppendTo(nil)), response); err != nil {
+			return changes.Status{}, err
+		}
+		return changes.DecodeStatus(response.Value)
+	}
+	source := membertest.StartCluster(t, 1)[0]
+	writer := client{Client: source.NewClient(), t: t}
+	writer.requirePuts(keyCount)
+	writer.compactPhysically()
+	plan, err := budget.NewPlan(budget.MinimumBytes, 0)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(target.newContext())
+	defer cancel()
+	options := follow.Options{
+		Source: follow.Cluster{Endpoints: []string{source.ClientURL}}, Target: follow.Cluster{Endpoints: []string{member.ClientURL}},
+		WorkDirectory: t.TempDir(), Plan: plan, Output: followStopper{Writer: t.Output(), cancel: cancel},
+	}
+	_, err = follow.Follow(ctx, options)
+	require.ErrorIs(t, err, context.Canceled)
+
+	// A reload ends after its deletions.
+	status, err := sendRequest(changes.Request{})
+	require.NoError(t, err)
+	batch := changes.Batch(nil).Append(changes.Change{Kind: changes.BeginSnapshot})
+	for index := range keyCount {
+		batch = batch.Append(changes.Change{Kind: changes.Delete, Revision: status.Revision + 1, Key: []byte(formatKey(index))})
+	}
+	loading, err := sendRequest(changes.Request{Header: changes.Header{Action: changes.AppendBatch, Session: status.Session, BatchIndex: status.BatchCount}, Batch: batch})
+	require.NoError(t, err)
+
+	target.extendFiller(member, target.getFreeBytes(member)-keyCount*valueSizeBytes)
+	_, err = follow.DiscardReload(target.newContext(), options.Target, t.Output())
+	require.ErrorContains(t, err, "it has changed no key")
+	status, err = sendRequest(changes.Request{})
+	require.NoError(t, err)
+	require.Equal(t, loading.Revision, status.Revision)
+
+	target.deleteFiller(member)
+	_, err = follow.DiscardReload(target.newContext(), options.Target, t.Output())
+	require.NoError(t, err)
+	response, err := target.openClient(member).Get(target.newContext(), "/key/", clientv3.WithPrefix(), clientv3.WithCountOnly())
+	require.NoError(t, err)
+	require.EqualValues(t, keyCount, response.Count)
 }

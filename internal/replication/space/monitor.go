@@ -44,7 +44,7 @@ type Store interface {
 	MeasureDeletionSizes(context.Context) (mvcc.DeletionSizes, error)
 }
 
-// Options configures a Monitor. Only QuotaBytes, CheckIndexCapacity and Registerer may be zero.
+// Options configures a Monitor. Only QuotaBytes, IsQuotaSuspended, CheckIndexCapacity and Registerer may be zero.
 type Options struct {
 	Node  Node
 	Disk  *Disk
@@ -53,6 +53,8 @@ type Options struct {
 	GetStoredBytes func() int64
 	// QuotaBytes limits Store.MeasureDataSizeBytes if it is positive.
 	QuotaBytes int64
+	// IsQuotaSuspended is true while the store has the data from before and after a standby's reload, whose end compacts one of them.
+	IsQuotaSuspended func() bool
 	// CheckIndexCapacity fails while this member has no memory for a larger index.
 	CheckIndexCapacity func() error
 	Registerer         prometheus.Registerer
@@ -111,6 +113,10 @@ func (m *Monitor) isIndexFull() bool {
 	return m.options.CheckIndexCapacity != nil && m.options.CheckIndexCapacity() != nil
 }
 
+func (m *Monitor) isQuotaSuspended() bool {
+	return m.options.IsQuotaSuspended != nil && m.options.IsQuotaSuspended()
+}
+
 // checkQuota measures the data, and returns this member if sizeBytes more would exceed the quota, or if its index is full.
 func (m *Monitor) checkQuota(ctx context.Context, sizeBytes int64) (fullMember consensus.NodeID, err error) {
 	if isWithin, err := m.resetQuotaBalance(ctx, sizeBytes); isWithin || err != nil {
@@ -129,7 +135,9 @@ func (m *Monitor) checkQuota(ctx context.Context, sizeBytes int64) (fullMember c
 
 func (m *Monitor) resetQuotaBalance(ctx context.Context, sizeBytes int64) (isWithinQuota bool, err error) {
 	balanceBytes := int64(math.MaxInt64)
-	if m.options.QuotaBytes > 0 {
+	if m.isQuotaSuspended() {
+		balanceBytes = 0 // The first command after the suspension measures the data.
+	} else if m.options.QuotaBytes > 0 {
 		dataBytes, err := m.options.Store.MeasureDataSizeBytes(ctx)
 		if err != nil {
 			return false, err

@@ -239,6 +239,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	spaceMonitor := space.NewMonitor(space.Options{
 		Node: m.node, Disk: m.storage.disk, QuotaBytes: int64(settings.QuotaBytes), Store: store, Registerer: m.registry,
 		CheckIndexCapacity: store.CheckIndexCapacity, GetStoredBytes: m.storage.getSizeBytes,
+		IsQuotaSuspended: func() bool { return applier.GetFollowStatus().ReloadBaseRevision > 0 },
 	})
 	leaderCalls := newLeaderCallRouter(m.node)
 	leaderCalls.getServiceNode(capacityService).HandleLeaderCalls(m.storage.disk.HandleCapacityCall)

@@ -69,6 +69,10 @@ func (c *copier) reloadSnapshot(ctx context.Context, file snapshotFile) error {
 	if err := c.beginSnapshot(ctx, file.File); err != nil {
 		return err
 	}
+	// The quota is suspended only for the batches after this one.
+	if err := c.batcher.Flush(ctx); err != nil {
+		return err
+	}
 	if err := c.sendReloadDeletions(ctx, deletions); err != nil {
 		return err
 	}
@@ -100,7 +104,7 @@ func (c *copier) sendReloadDeletions(ctx context.Context, deletions *spool) erro
 }
 
 // checkReloadSpace returns an error if one of members has no room for the contents of file. Otherwise it reports whether they also fit beside the target's,
-// and the least space that a member's quota has left.
+// and the least space that a member's quota has left during the reload.
 func (c *copier) checkReloadSpace(ctx context.Context, file snapshotFile, members []memberSpace) (fitsBesideOldKeys bool, freeBytes int64, _ error) {
 	alarms, err := callUnary(ctx, c.target, func(ctx context.Context, member *grpc.ClientConn) (*pb.AlarmResponse, error) {
 		return pb.NewMaintenanceClient(member).Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
@@ -112,6 +116,10 @@ func (c *copier) checkReloadSpace(ctx context.Context, file snapshotFile, member
 	for _, member := range members {
 		quotaBytes, freeBytes = min(quotaBytes, member.usage.DbSizeQuota), min(freeBytes, member.usage.DbSizeQuota-member.usage.DbSize)
 	}
+	// A member suspends its quota while the status has a ReloadBaseRevision. That needs format version 5, like a request limit.
+	if c.status.ReloadBaseRevision > 0 || c.status.Phase != changes.Loading && c.batcher.RequestLimitBytes > 0 {
+		freeBytes = math.MaxInt64 // checkReloadDisk does not count on a compaction.
+	}
 	hasAlarm := slices.ContainsFunc(alarms.Alarms, func(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_NOSPACE })
 	if hasAlarm && c.status.Phase != changes.Loading {
 		return false, 0, errors.New("database space exceeded: the target has a NOSPACE alarm; give it more space, and run `etcdctl alarm disarm`")
@@ -120,7 +128,7 @@ func (c *copier) checkReloadSpace(ctx context.Context, file snapshotFile, member
 		freeBytes = -1
 	}
 	// The file is larger than what a quota counts for its contents.
-	if info, err := os.Stat(file.path); err != nil || info.Size() <= freeBytes {
+	if info, err := os.Stat(file.path); err != nil || info.Size() <= min(freeBytes, quotaBytes) {
 		return true, freeBytes, err
 	}
 	var (

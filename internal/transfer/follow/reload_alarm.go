@@ -15,12 +15,12 @@ import (
 // maxDisarmCount allows for several members, each of which can raise its alarm late.
 const maxDisarmCount = 10
 
-// appendBatch sends batch once, except in a reload that replaces the target's data. Its tombstones can exceed the quota until their
-// compaction, and a member that measures then raises NOSPACE. A target that really lacks space raises the alarm again.
+// appendBatch sends batch once, except in a reload. Its tombstones and staged Puts take space until their
+// compaction, and a member that measures then can raise NOSPACE. A target that really lacks space raises the alarm again.
 func (c *copier) appendBatch(ctx context.Context, batch changes.Batch) (changes.Status, error) {
 	for disarmCount := 0; ; disarmCount++ {
 		status, err := c.session.executeRequest(ctx, changes.Request{Header: changes.Header{Action: changes.AppendBatch, BatchIndex: c.status.BatchCount}, Batch: batch})
-		if !errors.Is(err, rpctypes.ErrGRPCNoSpace) || c.maxReloadCompaction == 0 || disarmCount == maxDisarmCount {
+		if !errors.Is(err, rpctypes.ErrGRPCNoSpace) || c.maxReloadCompaction == 0 && c.status.ReloadBaseRevision == 0 || disarmCount == maxDisarmCount {
 			return status, err
 		}
 		if err := wait.SleepFor(ctx, retryInterval); err != nil {

@@ -2,12 +2,15 @@ package follow
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
 )
 
 func TestReloadLeavesTheFreeSpaceThatATargetWithoutAQuotaNeeds(t *testing.T) {
@@ -21,4 +24,23 @@ func TestReloadLeavesTheFreeSpaceThatATargetWithoutAQuotaNeeds(t *testing.T) {
 	require.Less(t, 10_000*estimateDiskBytes(shortKey, mvcc.NoLease, 10_000), availableBytes)
 
 	require.EqualValues(t, math.MaxInt64, estimateAvailableBytes(&pb.StatusResponse{DbSize: 100_500_000, DbSizeInUse: 100_500_000, DbSizeQuota: 418_700_000}))
+}
+
+func TestDiskEstimateCountsTheCopiesOfStagedValues(t *testing.T) {
+	t.Parallel()
+	const putCount, valueBytes = 20, 100_000
+	value := make([]byte, valueBytes)
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(value)
+	// A member with 1.6 times the size of the values available raised NOSPACE for one revision, and loaded single Puts.
+	members := []memberSpace{{availableBytes: 2 * putCount * valueBytes}}
+	checkFit := func(putsPerRevision int) error {
+		estimate := (&copier{batcher: changes.Batcher{RequestLimitBytes: 2 * valueBytes}}).newDiskEstimate()
+		for index := range putCount {
+			keyValue := &mvccpb.KeyValue{Key: []byte{byte(index)}, Value: value, ModRevision: int64(2 + index/putsPerRevision)}
+			require.NoError(t, estimate.addEvent(t.Context(), keyValue, false))
+		}
+		return estimate.checkFit(t.Context(), members, "the reload", "")
+	}
+	require.NoError(t, checkFit(1))
+	require.ErrorContains(t, checkFit(putCount), "database space exceeded")
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"levee.example/levee/internal/storage/mvcc"
@@ -32,7 +33,7 @@ func DiscardReload(ctx context.Context, cluster Cluster, output io.Writer) (last
 	}
 	baseRevision := status.ReloadBaseRevision
 	if _, err := m.target.readRange(ctx, &pb.RangeRequest{Key: lowestKey, CountOnly: true, Revision: int64(baseRevision)}); errors.Is(err, rpctypes.ErrGRPCCompacted) {
-		return 0, fmt.Errorf("the reload has compacted revision %d to fit the quota, so only `levee migrate` can finish it, from the same --work-dir or from the source", baseRevision)
+		return 0, fmt.Errorf("the reload has compacted revision %d to make room, so only `levee migrate` can finish it, from the same --work-dir or from the source", baseRevision)
 	} else if err != nil {
 		return 0, err
 	}
@@ -56,20 +57,60 @@ func DiscardReload(ctx context.Context, cluster Cluster, output io.Writer) (last
 	return baseRevision, err
 }
 
-// restoreReloadBase deletes the keys that the reload has written, writes those that it has replaced or deleted again, and compacts.
-// The revisions of these events are above any of the source, so no client's comparison of a mod_revision succeeds by chance.
+// restoreReloadBase sends the events of visitRestoringEvents, and compacts. After its first batch the reload cannot be finished, so it starts only if they all fit.
 func (c *copier) restoreReloadBase(ctx context.Context) error {
-	baseRevision, loadedRevision := int64(c.status.ReloadBaseRevision), int64(c.status.Revision)
-	c.reporter.reportStepf("returning to the keys of revision %d", baseRevision)
+	members, err := c.target.readMemberSpaces(ctx, true)
+	if err != nil {
+		return err
+	}
+	estimate := c.newDiskEstimate()
+	if _, err := c.visitRestoringEvents(ctx, estimate.addEvent); err != nil {
+		return err
+	}
+	if err := estimate.checkFit(ctx, members, "--discard-reload", "it has changed no key: add disk space, or finish the reload with `levee migrate`"); err != nil {
+		return err
+	}
+	c.reporter.reportStepf("returning to the keys of revision %d", c.status.ReloadBaseRevision)
 	if err := c.leases.loadTargetLeases(ctx, c.target); err != nil {
 		return err
 	}
+	revision, err := c.visitRestoringEvents(ctx, func(ctx context.Context, keyValue *mvccpb.KeyValue, isDelete bool) error {
+		if !isDelete {
+			if err := c.leases.addKey(ctx, keyValue); err != nil {
+				return err
+			}
+		}
+		return c.addEvent(ctx, keyValue, isDelete)
+	})
+	if err == nil {
+		err = c.batcher.EndRevision(ctx)
+	}
+	for _, kind := range []changes.Kind{changes.BeginSnapshot, changes.EndSnapshot} {
+		if err == nil {
+			// Only a compaction at a later revision frees the quota of tombstones.
+			err = c.batcher.AddChange(ctx, changes.Change{Kind: kind, Revision: revision + 1})
+		}
+	}
+	if err == nil {
+		err = c.batcher.Flush(ctx)
+	}
+	if err == nil {
+		// The reload may have raised the alarm. A target that still lacks space raises it again.
+		_, err = callUnary(ctx, c.target, disarmSpaceAlarms)
+	}
+	return err
+}
+
+// visitRestoringEvents visits a deletion of each key that the reload has written, and then a Put of each that it has replaced or deleted.
+// The revisions of these events are above any of the source, so no client's comparison of a mod_revision succeeds by chance.
+func (c *copier) visitRestoringEvents(ctx context.Context, visit func(ctx context.Context, keyValue *mvccpb.KeyValue, isDelete bool) error) (lastRevision mvcc.Revision, _ error) {
+	baseRevision, loadedRevision := int64(c.status.ReloadBaseRevision), int64(c.status.Revision)
 	revision := max(time.Now().UnixMicro(), loadedRevision+1, int64(c.status.FirstCompleteRevision))
 	err := c.visitTargetPages(ctx, &pb.RangeRequest{Key: lowestKey, Revision: loadedRevision, KeysOnly: true}, func(p page) error {
 		for _, keyValue := range p.keyValues {
 			if keyValue.ModRevision > baseRevision {
 				keyValue.ModRevision = revision
-				if err := c.addEvent(ctx, keyValue, true); err != nil {
+				if err := visit(ctx, keyValue, true); err != nil {
 					return err
 				}
 			}
@@ -77,7 +118,7 @@ func (c *copier) restoreReloadBase(ctx context.Context) error {
 		return nil
 	})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	err = c.visitTargetPages(ctx, &pb.RangeRequest{Key: lowestKey, Revision: baseRevision}, func(p page) error {
 		response, err := c.target.readLargeRange(ctx, &pb.RangeRequest{Key: p.start, RangeEnd: p.end, Revision: loadedRevision, MaxModRevision: baseRevision, KeysOnly: true})
@@ -92,24 +133,11 @@ func (c *copier) restoreReloadBase(ctx context.Context) error {
 			}
 			revision++
 			keyValue.ModRevision = revision
-			if err := c.leases.addKey(ctx, keyValue); err != nil {
-				return err
-			} else if err := c.addEvent(ctx, keyValue, false); err != nil {
+			if err := visit(ctx, keyValue, false); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	if err == nil {
-		err = c.batcher.EndRevision(ctx)
-	}
-	for _, kind := range []changes.Kind{changes.BeginSnapshot, changes.EndSnapshot} {
-		if err == nil {
-			err = c.batcher.AddChange(ctx, changes.Change{Kind: kind, Revision: mvcc.Revision(revision)})
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return c.batcher.Flush(ctx)
+	return mvcc.Revision(revision), err
 }

@@ -18,7 +18,6 @@ import (
 
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
 )
@@ -333,14 +332,48 @@ func TestStandbyIsPromotedAfterLosingItsSourceAndItsWorkDirectoryInAReload(t *te
 
 func TestStandbyIsPromotedAfterLosingAReloadThatReplacesItsData(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "to fit the quota", func(t *testing.T) {
-		p := newClusterPair(t, membertest.StartCluster(t, 1)[0], membertest.StartCluster(t, 1, "--quota-backend-bytes=2600000")[0])
-		putRandomValues(t, p.sourceClient, "key/", 20, 1)
-		p.followUntil("following the source")
-		p.compactSource(putRandomValues(t, p.sourceClient, "key/", 20, 2))
-		p.loseSourceAndWorkDirectoryInReload()
-		require.NoError(t, getError(follow.DiscardReload(t.Context(), p.options.Target, t.Output())))
-	})
+	// The quota holds 25 values.
+	p := newClusterPair(t, membertest.StartCluster(t, 1)[0], membertest.StartCluster(t, 1, "--quota-backend-bytes=2600000")[0])
+	putRandomValues(t, p.sourceClient, "key/", 20, 1)
+	p.followUntil("following the source")
+	expected := readValues(t, p.sourceClient)
+	p.compactSource(putRandomValues(t, p.sourceClient, "key/", 20, 2))
+	p.loseSourceAndWorkDirectoryInReload()
+	p.raiseSpaceAlarm()
+	require.NoError(t, getError(follow.DiscardReload(t.Context(), p.options.Target, t.Output())))
+	require.Equal(t, expected, readValues(t, p.targetClient))
+	require.Empty(t, listAlarms(t, p.targetClient))
+
+	// The quota applies again.
+	putRandomValues(t, p.targetClient, "later/", 4, 3)
+	value := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{4}).Read(value)
+	require.ErrorIs(t, getError(p.targetClient.Put(t.Context(), "excess", string(value))), rpctypes.ErrNoSpace)
+}
+
+// readValues returns each key with a prefix of its value.
+func readValues(t *testing.T, client *clientv3.Client) (descriptions []string) {
+	response, err := client.Get(t.Context(), "", clientv3.WithPrefix())
+	require.NoError(t, err)
+	for _, k := range response.Kvs {
+		descriptions = append(descriptions, fmt.Sprintf("%s %.8x", k.Key, k.Value))
+	}
+	return descriptions
+}
+
+func TestDiscardedReloadMayExceedTheQuotaUntilItsCompaction(t *testing.T) {
+	t.Parallel()
+	// The quota holds 100 values.
+	p := newClusterPair(t, membertest.StartCluster(t, 1)[0], membertest.StartCluster(t, 1, "--quota-backend-bytes=10100000")[0])
+	putRandomValues(t, p.sourceClient, "old/", 55, 1)
+	p.followUntil("following the source")
+	expected := readValues(t, p.sourceClient)
+	require.NoError(t, getError(p.sourceClient.Delete(t.Context(), "old/", clientv3.WithPrefix())))
+	p.compactSource(putRandomValues(t, p.sourceClient, "new/", 20, 2))
+	p.loseSourceAndWorkDirectoryInReload()
+	require.NoError(t, getError(follow.DiscardReload(t.Context(), p.options.Target, t.Output())))
+	require.Equal(t, expected, readValues(t, p.targetClient))
+	putKey(t, p.targetClient, "later")
 }
 
 func TestReloadNearTheQuotaKeepsTheHistoryThatTheSourceHas(t *testing.T) {
