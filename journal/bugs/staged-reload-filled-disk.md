@@ -6,8 +6,8 @@
 
 **Cause.** The check counted a value once. A staged one is also in a record and an inline row of the index, which a compaction copies.
 
-**Fix.** The check passes the events through a batcher that sends nothing, and counts each staged value four times.
+**Fix.** The check passes the events through a batcher that sends nothing, and counts each staged value four times. It also refuses a revision whose references to staged Puts exceed one request, which takes over 30,000 with the default limit.
 
 **Cost.** It refuses some reloads that would fit: this one ended on a disk of 380 MiB.
 
-**Test.** `TestDiskEstimateCountsTheCopiesOfStagedValues`.
+**Tests.** `TestDiskEstimateCountsTheCopiesOfStagedValues`, `TestReloadStartsOnlyIfTheReferencesToItsStagedPutsFitARequest`.

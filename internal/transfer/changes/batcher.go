@@ -72,10 +72,7 @@ func (b *Batcher) AddEvent(ctx context.Context, keyValue *mvccpb.KeyValue, isDel
 		if err := b.endDeletedKeys(ctx); err != nil {
 			return err
 		}
-		put := Change{
-			Kind: Put, Revision: b.openRevision, Key: keyValue.Key, Value: keyValue.Value,
-			CreateRevision: mvcc.Revision(keyValue.CreateRevision), Version: keyValue.Version, Lease: mvcc.LeaseID(keyValue.Lease),
-		}
+		put := newPutChange(b.openRevision, keyValue)
 		if len(b.openEvents) > 0 && b.exceedsRequestLimit(len(b.openEvents)+len(put.Key)+len(put.Value)) {
 			b.addOpenEvent(Change{Kind: DeleteStagedKeys})
 			put.Kind = StagePut
@@ -88,6 +85,13 @@ func (b *Batcher) AddEvent(ctx context.Context, keyValue *mvccpb.KeyValue, isDel
 		return nil
 	}
 	return b.endDeletedKeys(ctx)
+}
+
+func newPutChange(revision mvcc.Revision, keyValue *mvccpb.KeyValue) Change {
+	return Change{
+		Kind: Put, Revision: revision, Key: keyValue.Key, Value: keyValue.Value,
+		CreateRevision: mvcc.Revision(keyValue.CreateRevision), Version: keyValue.Version, Lease: mvcc.LeaseID(keyValue.Lease),
+	}
 }
 
 func (b *Batcher) addOpenEvent(change Change) {

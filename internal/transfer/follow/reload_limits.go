@@ -45,9 +45,11 @@ func (c *copier) checkReloadLimits(ctx context.Context, file *etcdfile.File, mem
 	if err != nil {
 		return err
 	}
+	revisions := changes.RevisionMeter{RequestLimitBytes: c.batcher.RequestLimitBytes}
 	err = file.VisitEvents(func(event etcdfile.Event) error {
 		if keyBytes := int64(len(event.KeyValue.Key)); !event.IsDelete && event.Sequence.Revision > c.lastRevision {
 			needed.keyBytes, needed.requestBytes = max(needed.keyBytes, keyBytes), max(needed.requestBytes, keyBytes+int64(len(event.KeyValue.Value)))
+			revisions.AddPut(event.Sequence.Revision, event.KeyValue)
 		}
 		return context.Cause(ctx)
 	})
@@ -62,6 +64,7 @@ func (c *copier) checkReloadLimits(ctx context.Context, file *etcdfile.File, mem
 			{"%d leases", "--memory-budget", needed.leaseCount, member.limits.leaseCount},
 			{"a key of %d bytes", "--memory-budget", needed.keyBytes, member.limits.keyBytes},
 			{"a Put of %d bytes", "--max-request-bytes", needed.requestBytes, member.limits.requestBytes},
+			{"a revision of %d bytes with too many Puts to stage", "--max-request-bytes", int64(revisions.NeededLimitBytes), member.limits.requestBytes},
 		} {
 			if check.needed > check.limit {
 				return fmt.Errorf("the source's snapshot has %s, and the member at %s allows %d; the target stays at revision %d: raise %s on all its members",

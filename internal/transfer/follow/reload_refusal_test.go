@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -110,4 +111,20 @@ func TestReloadStartsOnlyIfTheTargetAdmitsItsContents(t *testing.T) {
 			require.EqualValues(t, last, p.readTargetStatus().Revision)
 		})
 	}
+}
+
+func TestReloadStartsOnlyIfTheReferencesToItsStagedPutsFitARequest(t *testing.T) {
+	t.Parallel()
+	p := newClusterPair(t, membertest.StartCluster(t, 1, "--max-txn-ops=3000")[0], membertest.StartCluster(t, 1, "--max-request-bytes=10000")[0])
+	last := putKey(t, p.sourceClient, "first")
+	p.followUntil("following the source")
+	var puts []clientv3.Op
+	for index := range 3000 {
+		puts = append(puts, clientv3.OpPut(strconv.Itoa(index), ""))
+	}
+	require.NoError(t, getError(p.sourceClient.Txn(t.Context()).Then(puts...).Commit()))
+	p.compactSource(putKey(t, p.sourceClient, "second"))
+	require.ErrorContains(t, p.getFollowError(), "too many Puts to stage")
+	p.promoteTarget()
+	require.EqualValues(t, last, p.readTargetStatus().Revision)
 }
