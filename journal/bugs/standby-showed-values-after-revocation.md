@@ -8,6 +8,9 @@
 
 **Fix.** Before it copies revisions that it has received since its last check, `levee migrate` reads the source's auth revision, and copies the users if that has changed.
 
-**Cost.** One `AuthStatus` call for each group of revisions. If the source is silent for 11 s, the events are copied without the check, because a forced promotion would otherwise lose them.
+**Failed attempt.** The first fix skipped the check if the source was silent for 11 s, so that a promotion would have the spooled events. The user then read the later value, and would have kept that permission after a promotion.
+Now no event is copied without a check. While the target is behind, a second goroutine repeats the check every 100 ms, so the backlog is still copied after the loss of the source.
 
-**Test.** `TestStandbyShowsNoLaterValueToARevokedUser` in `follow`.
+**Cost.** One `AuthStatus` call for each group of revisions, and up to ten more a second. A promotion lacks the writes after the last check. If that check has found a change of users, it lacks the whole backlog.
+
+**Tests.** `TestStandbyShowsNoLaterValueToARevokedUser`, `TestStandbyOfASilentSourceShowsNoLaterValueToARevokedUser` and `TestStandbyGetsItsBacklogAfterTheLossOfItsSource` in `follow`.

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
@@ -44,17 +46,37 @@ func (m *migration) compareAuth(ctx context.Context) error {
 	return compareAuthStatuses(expected, actual)
 }
 
-// authCheck is the last result of copyAuthBefore.
+// authCheck has a status that includes every change of users and roles which precedes revision.
 type authCheck struct {
-	// status is one whose users and roles the target has. It is nil before the first check.
-	status *pb.AuthStatusResponse
-	// revision is one that the source had before the check.
+	status   *pb.AuthStatusResponse
 	revision mvcc.Revision
 }
 
+// readAuthCheck covers at least minRevision, which the source must have reached before the call.
+func (s *source) readAuthCheck(ctx context.Context, minRevision mvcc.Revision) (*authCheck, error) {
+	revision := max(minRevision, s.knownRevision.getRevision())
+	status, err := s.readAuthStatus(ctx)
+	return &authCheck{status: status, revision: revision}, err
+}
+
+// checkAuthUntilCanceled covers the spooled events while the target is behind, so that they can be copied after the loss of the source.
+// It ignores errors, which the copier's own reads report.
+func (c *copier) checkAuthUntilCanceled(ctx context.Context) {
+	var checkedRevision mvcc.Revision
+	for wait.SleepFor(ctx, completenessInterval) == nil {
+		if c.source.knownRevision.getRevision() <= max(checkedRevision, c.copiedRevision.getRevision()) {
+			continue
+		}
+		if check, err := c.source.readAuthCheck(ctx, 0); err == nil {
+			checkedRevision = check.revision
+			c.backgroundAuthCheck.Store(check)
+		}
+	}
+}
+
 // copyAuthBefore copies the changes of users and roles that precede revision, so that a standby shows its events
-// to no user whose permission was revoked before them. No revision may be open.
-func (c *copier) copyAuthBefore(ctx context.Context, revision mvcc.Revision) error {
+// to no user whose permission was revoked before them. It waits for the source unless a check covers revision. No revision may be open.
+func (c *copier) copyAuthBefore(ctx context.Context, revision mvcc.Revision) (err error) {
 	if revision <= c.authCheck.revision {
 		return nil
 	}
@@ -62,17 +84,23 @@ func (c *copier) copyAuthBefore(ctx context.Context, revision mvcc.Revision) err
 	if err := c.batcher.Flush(ctx); err != nil {
 		return err
 	}
-	c.authCheck.revision = max(revision, c.source.knownRevision.getRevision())
-	probeContext, cancel := context.WithTimeout(ctx, sourceProbeTimeout)
-	defer cancel()
-	current, err := c.source.readAuthStatus(probeContext)
-	if err != nil && probeContext.Err() != nil {
-		// The source may be lost, and a forced promotion needs the spooled events.
-		return context.Cause(ctx)
-	} else if err != nil || c.authCheck.status != nil && compareAuthStatuses(current, c.authCheck.status) == nil {
+	timer := time.AfterFunc(sourceProbeTimeout, func() {
+		c.reporter.reportStepf("revision %d waits for the source's users and roles, because a change of them may precede it", revision)
+	})
+	defer timer.Stop()
+	check := c.backgroundAuthCheck.Load()
+	if check == nil || check.revision < revision {
+		if check, err = c.source.readAuthCheck(ctx, revision); err != nil {
+			return err
+		}
+	}
+	previous := c.authCheck.status
+	if c.authCheck = *check; previous != nil && compareAuthStatuses(check.status, previous) == nil {
+		return nil
+	}
+	if actual, err := c.target.readAuthStatus(ctx); err != nil || compareAuthStatuses(check.status, actual) == nil {
 		return err
 	}
-	c.authCheck.status = current
 	return c.copyAuthIfChanged(ctx)
 }
 

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"levee.example/levee/internal/server/member/membertest"
@@ -29,8 +30,8 @@ func newRootClient(t *testing.T, members ...*membertest.Member) *clientv3.Client
 	return client
 }
 
-// startPairWithAuth returns a pair whose source has root, and alice, who may read "key". The target follows it.
-func startPairWithAuth(t *testing.T) *clusterPair {
+// startIndependentPairWithAuth returns a pair whose source has root, and alice, who may read "key".
+func startIndependentPairWithAuth(t *testing.T) *clusterPair {
 	p := startClusterPair(t, "--bcrypt-cost=4")
 	ctx, client := t.Context(), p.sourceClient
 	for _, name := range []string{"root", "alice"} {
@@ -43,10 +44,16 @@ func startPairWithAuth(t *testing.T) *clusterPair {
 	p.sourceClient = newRootClient(t, p.source)
 	p.options.Source.User, p.options.Source.Password = "root", "password"
 	p.options.Target.User, p.options.Target.Password = "root", "password"
+	return p
+}
+
+// startPairWithAuth is startIndependentPairWithAuth with a target that follows the source.
+func startPairWithAuth(t *testing.T) *clusterPair {
+	p := startIndependentPairWithAuth(t)
 	_, stop := startFollowing(t, p.options.Options, p.target)
 	t.Cleanup(stop)
 	require.Eventually(t, func() bool {
-		response, err := p.targetClient.AuthStatus(ctx)
+		response, err := p.targetClient.AuthStatus(t.Context())
 		return err == nil && response.Enabled
 	}, time.Minute, time.Millisecond)
 	return p
@@ -100,32 +107,36 @@ func TestReaderOfAStandbyLogsInBetweenItsReads(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 }
 
+// readValue returns the value of "key" that the member at connection shows to user.
+func readValue(t *testing.T, connection *grpc.ClientConn, user string) (string, error) {
+	login, err := pb.NewAuthClient(connection).Authenticate(t.Context(), &pb.AuthenticateRequest{Name: user, Password: "password"})
+	if err != nil {
+		return "", err
+	}
+	ctx := metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, login.Token)
+	response, err := pb.NewKVClient(connection).Range(ctx, &pb.RangeRequest{Key: []byte("key"), Serializable: true})
+	if len(response.GetKvs()) == 0 {
+		return "", err
+	}
+	return string(response.Kvs[0].Value), err
+}
+
 func TestStandbyShowsNoLaterValueToARevokedUser(t *testing.T) {
 	t.Parallel()
 	p := startPairWithAuth(t)
 	connection := dialMember(t, p.target)
-	readValue := func(user string) (string, error) {
-		login, err := pb.NewAuthClient(connection).Authenticate(t.Context(), &pb.AuthenticateRequest{Name: user, Password: "password"})
-		require.NoError(t, err)
-		ctx := metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, login.Token)
-		response, err := pb.NewKVClient(connection).Range(ctx, &pb.RangeRequest{Key: []byte("key"), Serializable: true})
-		if len(response.GetKvs()) == 0 {
-			return "", err
-		}
-		return string(response.Kvs[0].Value), err
-	}
 	copyValue := func(value string) {
 		require.NoError(t, getError(p.sourceClient.Put(t.Context(), "key", value)))
 		require.Eventually(t, func() bool {
-			copied, _ := readValue("root")
+			copied, _ := readValue(t, connection, "root")
 			return copied == value
 		}, time.Minute, time.Millisecond)
 	}
 	copyValue("public")
-	require.NoError(t, getError(readValue("alice")))
+	require.NoError(t, getError(readValue(t, connection, "alice")))
 	require.NoError(t, getError(p.sourceClient.UserRevokeRole(t.Context(), "alice", "alice")))
 	copyValue("secret")
-	require.ErrorIs(t, getError(readValue("alice")), rpctypes.ErrGRPCPermissionDenied)
+	require.ErrorIs(t, getError(readValue(t, connection, "alice")), rpctypes.ErrGRPCPermissionDenied)
 }
 
 // connectToBothClusters returns a client of a new source and its standby.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -32,7 +33,11 @@ const (
 // copier sends the source's changes to the target during one session. It belongs to one goroutine.
 type copier struct {
 	*migration
+	// authCheck has a status whose users and roles the target has, or nil before the first call of copyAuthBefore.
 	authCheck authCheck
+	// backgroundAuthCheck is the last result of checkAuthUntilCanceled, which has its own goroutine.
+	backgroundAuthCheck atomic.Pointer[authCheck]
+
 	session   session
 	fence     fence
 	batcher   changes.Batcher

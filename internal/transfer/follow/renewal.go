@@ -94,6 +94,7 @@ func (c *copier) renewUntilReplaced(ctx context.Context) error {
 	reads := &sourceReads{lastAnswerTime: time.Now()}
 	if c.source != nil {
 		reader.Go(func() { reads.readUntilCanceled(ctx, c.source) })
+		reader.Go(func() { c.checkAuthUntilCanceled(ctx) })
 	}
 	for wait.SleepFor(ctx, completenessInterval) == nil {
 		minRevision := c.copiedRevision.getRevision()
