@@ -18,3 +18,24 @@
 **Cost.** A new renewal stream can be late by 0.5 s for each member of the other cluster. A login on a standby takes about 0.5 s. Another connection from the same host can get the delay of 3 s instead.
 
 **Tests.** `TestClientOfBothClustersUsesTheOneThatServes` and `TestRenewalsOfAClientOfBothClustersReachTheOneThatServes` in `follow`.
+
+## Open
+
+The tester of this fix found three remainders. Each test is expected to fail.
+
+| Bug | Why it is open | Test |
+|---|---|---|
+| A lease with a TTL of 2 s, or a `DialTimeout` of 1 s, ends before its first renewal | clientv3 waits 0.5 s after each refused stream. The members could tell each other to drain that host's connections, but that would also disconnect every other client of the host. Not built | `TestClientsOfBothClustersKeepTheirLeasesWithShortTimeouts` |
+| A watch with the standby's token ends with `invalid auth token` | The source refuses it, and may be etcd. To the standby, a client that cannot reach the source equals one that lists only the standby, which needs its token. Not attempted | `TestWatchOfAClientOfBothClustersOutlivesTheTokenOfTheStandby` |
+| `GetStream` fails | clientv3 never repeats it, and gRPC does so only once. The attempt below failed | `TestRangeStreamsOfAClientOfBothClustersReachTheOneThatServes` |
+
+The attempt diverted `RangeStream` like a watch. These are the failures in 20 calls, with one endpoint of the source:
+
+| Endpoints of the standby | Pause between calls | Without | With GOAWAY |
+|---|---|---|---|
+| 1 | None | 10 | 10 |
+| 1 | 0.5 s | 10 | 0 |
+| 3 | None | 15 | 15 |
+| 3 | 0.5 s | 15 | 14 |
+
+It would also drain the connections of a standby's own readers, because the diversion precedes the request that says whether a read is serializable.

@@ -11,3 +11,4 @@
   resumes after the highest header that it has seen would silently miss every later event. The header is the only field of the response that the proxy's merging reads.
 - **Open.** Only the proxy can fix it. `TestCompactedWatchDoesNotSilenceItsRangeBehindAProxy` shows it.
 - **Later.** A delayed cancellation removed Levee's part. [watch-eviction.md](../watch-eviction.md) has the counts.
+  On a busy key, the other watches now end as compacted, as with etcd: `TestCompactedWatchEndsNoOtherWatchOfItsRangeBehindAProxy` is expected to fail. An earlier cancellation brings the silence back.

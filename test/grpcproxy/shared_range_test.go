@@ -47,3 +47,33 @@ func TestCompactedWatchDoesNotSilenceItsRangeBehindAProxy(t *testing.T) {
 		}
 	})
 }
+
+// At its next event, the proxy joins the established watch to the one whose cancellation is pending.
+func TestCompactedWatchEndsNoOtherWatchOfItsRangeBehindAProxy(t *testing.T) {
+	t.Parallel()
+	expectedfailure.RunIntermittent(t, "the established watch has ended: .*compacted", func(t *testing.T) {
+		members := membertest.StartCluster(t, 1)
+		_, client := startProxy(t, members)
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		writer := members[0].NewClient()
+		put, err := writer.Put(ctx, "key", "")
+		require.NoError(t, err)
+		_, err = writer.Compact(ctx, put.Header.Revision)
+		require.NoError(t, err)
+		established := client.Watch(ctx, "key", clientv3.WithCreatedNotify())
+		require.True(t, (<-established).Created)
+		for range 5 {
+			for compacted := client.Watch(ctx, "key", clientv3.WithRev(1)); len(compacted) == 0; {
+				_, err = writer.Put(ctx, "key", "")
+				require.NoError(t, err)
+				select {
+				case response, isOpen := <-established:
+					require.True(t, isOpen && response.Err() == nil, "the established watch has ended: %v", response.Err())
+				case <-time.After(3 * time.Second):
+					t.Skip("the established watch is silent, which TestCompactedWatchDoesNotSilenceItsRangeBehindAProxy covers")
+				}
+			}
+		}
+	})
+}
