@@ -10,4 +10,6 @@
 
 **Cost.** One call for each 256 leases whose TTL is read. A lease of the last listing interval can still lack its owner, as can those that release 0.4.0 has recorded. If a tenant was deleted and created again since the snapshot, its earlier leases can count until they end.
 
-**Test.** `TestArchivedLeaseCountsTowardItsTenant` in `backup`.
+**Tests.** `TestArchivedLeaseCountsTowardItsTenant` and `TestLeaseOwnerIsArchivedWithItsKey` in `backup`.
+
+**Still open.** A segment can end between the read of a TTL and that of the owner. `TestLastLeasesOfABusyArchiveCountTowardTheirTenant` is an expected failure that showed this in 5 of 5 runs, and in none of 3 if the grants stopped 3 s before the command. No fix has been tried.

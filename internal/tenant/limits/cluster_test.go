@@ -171,10 +171,14 @@ func TestWritesThroughSeveralMembersStayWithinTheQuota(t *testing.T) {
 	require.NoError(t, putPair(t.Context(), lagging, 0))
 	gate.BlockWrites()
 	require.NoError(t, putPair(t.Context(), current, 1))
+	previous, err := current.Status(t.Context(), members[0].ClientURL)
+	require.NoError(t, err)
 	var writer sync.WaitGroup
 	writer.Go(func() { assert.ErrorContains(t, putPair(t.Context(), lagging, 2), "--quota is 2000") })
-	// If the Put arrives later, the test is weaker, and still passes.
-	time.Sleep(500 * time.Millisecond)
+	assert.Eventually(t, func() bool {
+		status, err := current.Status(t.Context(), members[0].ClientURL)
+		return err == nil && status.RaftIndex > previous.RaftIndex
+	}, time.Minute, time.Millisecond, "the Put must be committed while its member lags")
 	gate.ResumeWrites()
 	writer.Wait()
 	require.EqualValues(t, 2, countPairs(t, current), "two members have granted the same space")

@@ -85,13 +85,16 @@ func runRandomRestores(t *testing.T, f *fixture) {
 	}
 }
 
-// requireRevisionAt accepts a refusal that names expected, because a read on a busy machine can take over 0.1 s.
-func (f *fixture) requireRevisionAt(point time.Time, expected mvcc.Revision) {
-	if _, status, err := extractPoint(f.t, f.options.Store, backup.Point{Time: point}); err != nil {
+// isTimeRestorable requires that point gives expected. It reports false for a refusal that names expected, because a read on a busy machine can take over 0.1 s.
+func (f *fixture) isTimeRestorable(point time.Time, expected mvcc.Revision) bool {
+	f.waitUntilArchived()
+	_, status, err := extractPoint(f.t, f.options.Store, backup.Point{Time: point})
+	if err != nil {
 		require.ErrorContains(f.t, err, fmt.Sprintf("(revision %d)", expected))
-	} else {
-		require.Equal(f.t, expected, status.Revision)
+		return false
 	}
+	require.Equal(f.t, expected, status.Revision)
+	return true
 }
 
 func TestTimeExcludesLaterWritesAndUnobservedIntervals(t *testing.T) {
@@ -101,27 +104,32 @@ func TestTimeExcludesLaterWritesAndUnobservedIntervals(t *testing.T) {
 	stopRecording := f.startRecording()
 	var times []time.Time
 	var revisions []mvcc.Revision
-	for range 3 {
-		revisions = append(revisions, f.putKey("key", "value"))
+	f.waitUntil(func() bool {
+		revision := f.putKey("key", "value")
 		f.waitUntilArchived()
-		times = append(times, time.Now())
-	}
-	f.waitUntilArchived()
+		point := time.Now()
+		// The last point precedes the unobserved write.
+		if len(times) < 2 {
+			f.putKey("key", "later")
+		}
+		if f.isTimeRestorable(point, revision) {
+			times, revisions = append(times, point), append(revisions, revision)
+		}
+		return len(times) == 3
+	})
 	stopRecording()
 	f.requireExtractError(backup.Point{Time: time.Now()}, "complete only until")
 	f.requireExtractError(backup.Point{Time: beforeStart}, "it starts with revision 1")
 	last := f.putKey("key", "unobserved")
 	unobserved := time.Now().Add(5*time.Second + time.Millisecond)
 	for index, revision := range revisions {
-		f.requireRevisionAt(times[index], revision)
+		require.Equal(t, revision, f.extractRevision(backup.Point{Time: times[index]}))
 	}
 	time.Sleep(time.Until(unobserved))
 	f.startRecording()
 	f.requireExtractError(backup.Point{Time: unobserved}, "did not reach the cluster")
-	f.requireRevisionAt(times[2], revisions[2])
-	afterRestart := time.Now()
-	f.waitUntilArchived()
-	f.requireRevisionAt(afterRestart, last)
+	require.Equal(t, revisions[2], f.extractRevision(backup.Point{Time: times[2]}))
+	f.waitUntil(func() bool { return f.isTimeRestorable(time.Now(), last) })
 }
 
 func addTenant(t *testing.T, client *clientv3.Client) {
