@@ -10,7 +10,7 @@
 
 **Cost.** Up to a fifth of what `watch_send` can hold, which the stall rule reclaims if others need it.
 
-**Open.** A message that fits neither disk nor memory can only be kept in the store or abandoned with its stream. Idle watches [usually outlive the latter](idle-range-watch-resumes-as-compacted.md).
+**Open.** A fragment that another one follows [is not copied](failed-spill-cancels-fragmented-watch.md). A message that fits neither disk nor memory can only be kept in the store or abandoned with its stream. Idle watches [usually outlive the latter](idle-range-watch-resumes-as-compacted.md).
 
-**Tests.** `TestPausedClientWithoutASpillDelaysNoReclamation`, `TestSnapshotAfterAFailedSpillEndsNoStream`, `TestFragmentsFollowAMessageThatWasCopiedToMemory`.
+**Tests.** `TestPausedClientWithoutASpillDelaysNoReclamation`, `TestSnapshotAfterAFailedSpillEndsNoStream`.
 `TestPausedClientWithoutDiskOrMemoryDelaysNoReclamation` and `TestSnapshotWithoutDiskOrMemoryEndsNoStream` are expected to fail.

@@ -10,8 +10,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
 	"levee.example/levee/internal/tools/expectedfailure"
 )
@@ -41,9 +43,7 @@ func checkPausedClientDelaysNoReclamation(t *testing.T, sendPoolBytes int64, tim
 	f.Flush()
 	revision := f.Put("other", "1")
 	f.Compact(revision)
-	ctx, cancel := context.WithTimeout(t.Context(), timeout)
-	defer cancel()
-	require.NoError(t, f.Store.WaitForReclamation(ctx, revision), "the paused client delays the reclamation")
+	require.NoError(t, waitForReclamation(f, revision, timeout), "the paused client delays the reclamation")
 	require.NoError(t, c.receiveAll())
 }
 
@@ -85,7 +85,51 @@ func TestSnapshotWithoutDiskOrMemoryEndsNoStream(t *testing.T) {
 	expectedfailure.Run(t, "the snapshot has ended the stream", func(t *testing.T) { checkSnapshotEndsNoStream(t, smallSendPoolBytes, 2*time.Second) })
 }
 
-func TestFragmentsFollowAMessageThatWasCopiedToMemory(t *testing.T) {
+// pauseFragmentedWatchWithoutASpill is pauseClientWithoutASpill for the first of three fragments. It returns the revision of a later compaction.
+func pauseFragmentedWatchWithoutASpill(t *testing.T) (*fixture, *historyChecker, mvcc.Revision) {
+	var hasFailed atomic.Bool
+	f := newFixture(t, Options{Cache: budget.NewFixedCache(1 << 20), FragmentSizeBytes: 1 << 20, MonitorInterval: 5 * time.Millisecond, CreateSpillFile: func() (vfs.File, error) {
+		hasFailed.Store(true)
+		return nil, syscall.ENOSPC
+	}})
+	request := newPrefixRequest("busy/", 0)
+	request.Fragment = true
+	c, value := f.startWatch(request), drawValue(rand.New(rand.NewPCG(1, 0)), 900<<10)
+	f.Apply(newPut("busy/000000", value), newPut("busy/000001", value), newPut("busy/000002", value))
+	waitUntil(t, hasFailed.Load)
+	waitUntil(t, c.stream.isSenderBlocked)
+	f.putKeys("busy/", 3, 10)
+	f.Flush()
+	revision := f.Put("other", "1")
+	f.Compact(revision)
+	return f, c, revision
+}
+
+func waitForReclamation(f *fixture, revision mvcc.Revision, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
+	defer cancel()
+	return f.Store.WaitForReclamation(ctx, revision)
+}
+
+func TestCompactionAfterAFailedSpillCancelsNoWatchBetweenFragments(t *testing.T) {
+	t.Parallel()
+	f, c, revision := pauseFragmentedWatchWithoutASpill(t)
+	_ = waitForReclamation(f, revision, time.Second) // This succeeds only if the pin was released.
+	var eventCount int
+	c.observe = func(response *pb.WatchResponse) { eventCount += len(response.Events) }
+	require.NoError(t, c.receiveAll())
+	require.GreaterOrEqual(t, eventCount, 3, "the begun revision is incomplete")
+}
+
+func TestPausedFragmentedWatchWithoutASpillDelaysNoReclamation(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "the paused client delays the reclamation", func(t *testing.T) {
+		f, _, revision := pauseFragmentedWatchWithoutASpill(t)
+		require.NoError(t, waitForReclamation(f, revision, 2*time.Second), "the paused client delays the reclamation")
+	})
+}
+
+func TestFragmentsFollowAFailedSpill(t *testing.T) {
 	t.Parallel()
 	var failureCount atomic.Int64
 	f := newFixture(t, Options{FragmentSizeBytes: 1 << 20, MonitorInterval: time.Millisecond, CreateSpillFile: func() (vfs.File, error) {

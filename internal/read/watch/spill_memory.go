@@ -9,9 +9,14 @@ import (
 // A message is copied to memory only if the send pool then uses at most 1/memorySpillDivisor of what is available.
 const memorySpillDivisor = 4
 
-// copyMessageToMemory returns prefix and the rest of the current message as one piece, or nil if there is no memory or the events
-// are unreadable. It replaces a spill that has failed. The piece is charged to the client, so the stall rule can reclaim it.
+// copyMessageToMemory returns prefix and the rest of the revision as one piece, or nil if there is no memory, the events are unreadable
+// or another fragment follows. It replaces a spill that has failed. The piece is charged to the client, so the stall rule can reclaim it.
 func (s *Stream) copyMessageToMemory(ctx context.Context, prefix []byte, position messagePosition) *piece {
+	// The copy ends the pin, which a later fragment needs.
+	laterEvents := position.query
+	if laterEvents.From = position.messageEnd; !laterEvents.IsEmpty() {
+		return nil
+	}
 	hub, pool, sizeBytes := s.hub, s.hub.options.SendPool, len(prefix)+position.remainingBytes
 	if hub.spillWriter.Acquire(ctx, 1) != nil {
 		return nil
@@ -40,15 +45,14 @@ func (s *Stream) copyMessageToMemory(ctx context.Context, prefix []byte, positio
 	return p
 }
 
-// sendCopiedMessage is the step of stateFlushing after copyMessageToMemory. A further fragment is sent like the first one.
+// sendCopiedMessage is the step of stateFlushing after copyMessageToMemory.
 func (s *Stream) sendCopiedMessage() (waitReason, error) {
 	if !s.transport.IsWritable() {
 		return s.awaitClient(), nil
 	}
 	l, p := s.large, s.large.spill.nextPiece
-	l.releasePin()
-	l.spill, l.stopRenewal, l.offsetBytes = nil, nil, 0
+	l.spill = nil
 	l.recordPiece(p, l.remainingBytes)
-	s.finishMessage()
+	s.finishLargeRevision()
 	return waitNone, s.writePiece(p)
 }
