@@ -31,6 +31,9 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		rejectRequest(writer, err, false)
 		return
 	}
+	if !rpc.ChargeHTTP2Request(writer, request, r.getCallPool(request)) {
+		return
+	}
 	call, err := rpc.StartHTTPCall(request, r.method.FullName)
 	if err != nil {
 		writer.Header().Set("Connection", "close")
@@ -65,13 +68,15 @@ func (r *route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		err = cmp.Or(err, s.drain())
 	}
 	if cause, err := err, call.RecordResult(err); err != nil {
-		if !response.hasHeader {
+		isTimeout := errors.Is(ctx.Err(), context.DeadlineExceeded)
+		// A call that its client has ended does not show that the member cannot serve.
+		if !response.hasHeader && !isTimeout && request.Context().Err() == nil {
 			if deferPatroniRenewal(writer, request, r.method, err) {
 				return
 			}
 			redirectClient(writer, request, r.method, cause)
 		}
-		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		if isTimeout {
 			err = status.FromContextError(ctx.Err()).Err()
 		}
 		response.writeError(err)
@@ -87,15 +92,24 @@ func (r *route) reserveCall(ctx context.Context, call *rpc.HTTPCall, request *ht
 		}
 	}
 	sizeBytes += rpc.GetHTTP2BodyBytes(request)
+	pool := r.getCallPool(request)
+	if pool == r.method.Pools.Streams {
+		return call.ReserveCall(ctx, sizeBytes)
+	}
+	if reservation, isReserved := pool.TryReserve(call.GetClientID(), sizeBytes); isReserved {
+		return reservation, nil
+	}
+	return nil, pool.Refuse(sizeBytes)
+}
+
+// getCallPool returns the pool for the fixed memory of the call in request.
+func (r *route) getCallPool(request *http.Request) *budget.Pool {
 	// A renewal with a body of known length ends by itself, and must succeed when watches have taken all resident memory.
 	pools := r.method.Pools
 	if r.method.Kind != rpc.Bidirectional || pools == r.Plan.Renewals && request.ContentLength >= 0 {
-		return call.ReserveCall(ctx, sizeBytes)
+		return pools.Streams
 	}
-	if reservation, isReserved := pools.IdleStreams.TryReserve(call.GetClientID(), sizeBytes); isReserved {
-		return reservation, nil
-	}
-	return nil, pools.IdleStreams.Refuse(sizeBytes)
+	return pools.IdleStreams
 }
 
 // parseTimeout parses a timeout in gRPC's format. It returns zero for "".

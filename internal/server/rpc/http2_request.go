@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,6 +15,9 @@ import (
 // maxHTTP2StreamCount is net/http's default.
 const maxHTTP2StreamCount = 250
 
+// callPathPrefix starts the paths of the gateway, which calls ChargeHTTP2Request.
+const callPathPrefix = "/v3"
+
 // http2Request is the state of one request of an HTTP/2 connection.
 //
 // The connection's charge covers one request. Each further one is charged like another connection, and is another
@@ -22,6 +26,8 @@ type http2Request struct {
 	clientID budget.ClientID
 	// resetStream does not block, and has no effect once the handler has returned.
 	resetStream func()
+	// tryCharge is nil once the request has a charge. Until then openingRequests covers it, and the server's WriteTimeout ends it.
+	tryCharge func(*budget.Pool) bool
 }
 
 type http2RequestKey struct{}
@@ -37,7 +43,17 @@ func GetHTTP2BodyBytes(request *http.Request) int64 {
 	return min(request.ContentLength, HTTP2BodyBufferBytes)
 }
 
-// serveHTTP2Request calls serve if request has memory. It flushes the response, which would otherwise wait for its client without a charge.
+// ChargeHTTP2Request must precede a call that waits or extends its deadlines. If Plan.Connections had no memory for request,
+// it charges pool, which is that of the call, so that a connection's watch does not exclude its other calls. If it returns false, it has sent the refusal.
+func ChargeHTTP2Request(writer http.ResponseWriter, request *http.Request, pool *budget.Pool) bool {
+	if state, _ := request.Context().Value(http2RequestKey{}).(*http2Request); state == nil || state.tryCharge == nil || state.tryCharge(pool) {
+		return true
+	}
+	refuseHTTP2Request(writer, request, pool)
+	return false
+}
+
+// serveHTTP2Request calls serve, unless request has no memory and is no call. It flushes the response, which would otherwise wait for its client without a charge.
 func (h *httpClient) serveHTTP2Request(writer http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
 	c, controller := h.connection, http.NewResponseController(writer)
 	state, opening := &http2Request{clientID: c.clientID}, c.openingRequests.Load()
@@ -48,15 +64,27 @@ func (h *httpClient) serveHTTP2Request(writer http.ResponseWriter, request *http
 	}
 	if h.isChargeUsed.CompareAndSwap(false, true) {
 		defer h.isChargeUsed.Store(false)
-	} else if reservation, isReserved := pool.TryReserve(c.clientID, sizeBytes); isReserved {
-		defer reservation.Release()
-		state.clientID = budget.ClientID(c.server.lastClientID.Add(1))
+		opening.removeRequest()
 	} else {
-		defer opening.removeRequest()
-		refuseHTTP2Request(writer, request, pool)
-		return
+		var reservation *budget.Reservation
+		state.clientID = budget.ClientID(c.server.lastClientID.Add(1))
+		state.tryCharge = func(pool *budget.Pool) (isReserved bool) {
+			if reservation, isReserved = pool.TryReserve(c.clientID, sizeBytes); isReserved {
+				state.tryCharge = nil
+				opening.removeRequest()
+			}
+			return isReserved
+		}
+		defer func() {
+			if reservation.Release(); state.tryCharge != nil {
+				opening.removeRequest()
+			}
+		}()
+		if isCall := request.Method == http.MethodPost && strings.HasPrefix(request.URL.Path, callPathPrefix); !state.tryCharge(pool) && !isCall {
+			refuseHTTP2Request(writer, request, pool)
+			return
+		}
 	}
-	opening.removeRequest()
 
 	resetCtx, resetStream := context.WithCancel(context.Background())
 	defer resetStream()
