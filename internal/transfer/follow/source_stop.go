@@ -20,6 +20,9 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
+// minDrainDuration exceeds the 7 s for which etcd serves its streams after SIGTERM, with the default election timeout.
+const minDrainDuration = 10 * time.Second
+
 var (
 	// ErrStopCommandRequired reports a cutover from etcd without CutoverOptions.StopSource.
 	ErrStopCommandRequired = errors.New("a cutover from etcd needs --stop-source-command, because a fenced etcd answers stale reads and renews leases")
@@ -78,6 +81,7 @@ func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expe
 	m.reporter.reportStepf("stopping the source")
 	var checker sync.WaitGroup
 	defer checker.Wait()
+	commandContext := ctx
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// The goroutines of checker change these until they have returned.
@@ -90,9 +94,8 @@ func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expe
 	})
 	if monitor != nil {
 		monitor.hasStopBegun.Store(true)
-		if startTime := time.Now(); expected.auth.Enabled {
-			checker.Go(func() { lastSilenceTime = monitor.findLastSilence(ctx, startTime) })
-		}
+		startTime := time.Now()
+		checker.Go(func() { lastSilenceTime = monitor.findLastSilence(ctx, startTime) })
 		context.AfterFunc(ctx, reserved.cancelCalls)
 		for index := range reserved.calls {
 			checker.Go(func() { reserved.checkDrainingEndpoint(ctx, index, expected.auth, checks) })
@@ -110,12 +113,18 @@ func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expe
 	switch err = cmp.Or(expected.checkRevision(monitor.sourceRevision.getRevision()), checks.change, err); {
 	case err != nil:
 		return err
-	case lastSilenceTime.After(checks.lastCheckTime):
+	case expected.auth.Enabled && lastSilenceTime.After(checks.lastCheckTime):
 		return errStopUnobserved
 	case checks.lastRefusalTime.After(checks.lastCheckTime):
 		return errStopTokenRefused
 	case !checks.hasFinalCheck:
 		m.reporter.reportStepf("etcd answered no check after it had stopped accepting calls: repeat any change of its users or roles that was made as it stopped")
+	}
+	if lastSilenceTime.After(checks.lastCheckTime) {
+		// The network may have closed the streams. A member that refuses connections can then still serve those of its clients.
+		duration := max(options.StopTimeout, minDrainDuration)
+		m.reporter.reportStepf("waiting %s for etcd to close its clients' streams, because this command was paused or cut off from it as it stopped", duration)
+		return wait.SleepFor(commandContext, duration)
 	}
 	return nil
 }
