@@ -151,6 +151,10 @@ func (s *Stream) isDrainingLocked() bool {
 // canHoldMemory reports false for a pool that belongs to the streams or the responses of other methods.
 func (s *Server) canHoldMemory(method *servedMethod, pool *budget.Pool) bool {
 	plan := s.options.Plan
+	if pool == plan.WriteBuffers && method.SendsEvents {
+		// Events that wait for a window take no buffer. Their connection holds some again as soon as its client resumes.
+		return false
+	}
 	return pool == method.Pools.Streams || pool == method.Pools.Responses || s.preemptionQueues[pool] == nil && pool != plan.ListSend && pool != plan.WatchSend
 }
 

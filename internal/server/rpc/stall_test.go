@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"levee.example/levee/internal/resource/budget"
 )
 
 func TestSelectLongestStalled(t *testing.T) {
@@ -78,6 +80,34 @@ func TestStalledStreamIsResetOnlyWhenOthersNeedItsMemory(t *testing.T) {
 	require.Zero(t, testutil.ToFloat64(server.server.metrics.resetStreams))
 	require.NoError(t, openStream(t.Context(), t, server.dial(t)).RecvMsg(&wrapperspb.BytesValue{}))
 	require.Equal(t, codes.Unavailable, status.Code(stalled.RecvMsg(&wrapperspb.BytesValue{})))
+}
+
+// The reservation stands for the buffers that the connection needs when its paused client resumes, together with thousands of others.
+func TestStalledEventStreamIsNotResetForTheBuffersOfItsConnection(t *testing.T) {
+	t.Parallel()
+	stalled := make(chan struct{})
+	server := startServer(t, func(stream *Stream) error {
+		stream.OnStall(time.Second, func() { close(stalled) })
+		return sendUntilError(stream, 20<<10)
+	})
+	server.server.methodsByName[methodName].SendsEvents = true
+	openStream(t.Context(), t, server.dial(t))
+	<-stalled
+	pool := server.plan.WriteBuffers
+	buffers, isReserved := pool.TryReserve(server.waitForConnection(t).clientID, 96<<10)
+	require.True(t, isReserved)
+	defer buffers.Release()
+	startTime, otherClient := server.server.getRunningTime(), budget.ClientID(1<<32)
+	waitUntil(t, func() bool {
+		for ; ; otherClient++ {
+			other, isReserved := pool.TryReserve(otherClient, 96<<10)
+			if !isReserved {
+				return server.server.isNeededByOthers(pool) && server.server.getRunningTime()-startTime > 2*server.server.options.StallTimeout
+			}
+			t.Cleanup(other.Release)
+		}
+	})
+	require.Zero(t, testutil.ToFloat64(server.server.metrics.resetStreams))
 }
 
 func TestOnlyAStalledStreamWithoutEventsIsResetAfterTheDrainTimeout(t *testing.T) {
