@@ -50,16 +50,20 @@ func (r *reader) markStopped() {
 	}
 }
 
+// getFixedBound returns the bound of the range that stays the same on every page.
+func (q *query) getFixedBound() []byte {
+	if q.isReversed {
+		return q.keyRange.Start
+	}
+	return q.keyRange.End
+}
+
 // recordPage follows each complete response of a range read.
 func (l *activeLists) recordPage(page *selection, isLong bool) {
 	if !page.hasMore && !page.isContinuation {
 		return
 	}
-	bound := page.keyRange.End
-	if page.isReversed {
-		bound = page.keyRange.Start
-	}
-	id := paginatedListID{page.point.Revision, maphash.Bytes(listIDSeed, bound)}
+	id := paginatedListID{page.point.Revision, maphash.Bytes(listIDSeed, page.getFixedBound())}
 	// Most short reads with a limit have no second page, and must not displace the lists that do.
 	timeout, maxCount := shortHintTimeout, maxPaginatedListCount/2
 	if isLong || page.isContinuation {

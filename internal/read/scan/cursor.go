@@ -30,6 +30,7 @@ type cursor struct {
 	ctx    context.Context
 	client budget.ClientID
 	tenant fairqueue.Tenant
+	rank   listRank
 	cache  *cache
 	point  mvcc.Sequence
 	// remaining is the part of the selection that is not yet in a piece. The cursor owns remaining.Start.
@@ -82,7 +83,7 @@ type listPosition struct {
 	priority   fairqueue.Priority
 }
 
-func (c *cache) openCursor(ctx context.Context, client budget.ClientID, selected *selection) *cursor {
+func (c *cache) openCursor(ctx context.Context, client budget.ClientID, selected *selection, rank listRank) *cursor {
 	opened := &cursor{
 		ctx: ctx, client: client, tenant: fairqueue.GetTenant(ctx), cache: c, point: selected.point, rangeStart: selected.keyRange.Start, rangeEnd: selected.keyRange.End, hasNextPage: selected.hasMore,
 		remaining: mvcc.KeyRange{Start: bytes.Clone(selected.keyRange.Start), End: selected.stopKey}, readAheadEnd: selected.stopKey,
@@ -96,7 +97,8 @@ func (c *cache) openCursor(ctx context.Context, client budget.ClientID, selected
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if opened.position.isLong {
-		opened.position.generation = c.generations.AssignGeneration(int64(opened.point.Revision), time.Now())
+		opened.position.generation = rank.adjustGeneration(c.generations.AssignGeneration(int64(opened.point.Revision), time.Now()))
+		opened.rank = rank
 	}
 	id := hintID{opened.point, string(opened.rangeEnd)}
 	if previous, isFound := c.hints[id]; isFound && bytes.Compare(opened.remaining.Start, previous.remaining.Start) <= 0 {

@@ -67,15 +67,17 @@ func (l *load) getGroup() sharing.Group {
 
 // computeDeadline returns a value of startedLoadCount. A short list, or one of an older generation, waits for no follower.
 func (l *load) computeDeadline(now time.Time) int64 {
-	if l.getGroup().FollowerCount == 0 || now.Sub(l.requestTime) >= maxLoadDelay {
+	if now.Sub(l.requestTime) >= maxLoadDelay {
 		return l.requestIndex
 	}
+	rank, followerDelay := maxRank, l.getGroup().ComputeDelay()
 	for _, requester := range l.requesters {
+		rank = min(rank, requester.rank)
 		if !requester.position.isLong || requester.position.generation < l.getGeneration() {
-			return l.requestIndex
+			followerDelay = 0
 		}
 	}
-	return l.requestIndex + l.getGroup().ComputeDelay()
+	return l.requestIndex + int64(rank)*loadsPerRank + followerDelay
 }
 
 // startLoadsLocked starts queued loads on the free workers.

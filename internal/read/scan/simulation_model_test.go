@@ -179,6 +179,8 @@ func (c *simulatedClient) IsWritable() bool                { return time.Until(c
 
 func (c *simulatedClient) NeedsPadding() bool { return true }
 
+func (*simulatedClient) WritePadding(int64) error { return nil }
+
 func (c *simulatedClient) waitForWindow() { time.Sleep(time.Until(c.pieceEndTimes[0])) }
 
 func (c *simulatedClient) WaitWritable(context.Context) error {

@@ -42,6 +42,13 @@ type simulatedStorm struct {
 	maxAmplification float64
 	// needsFullScale skips a storm that takes long to simulate, unless -simulation-scale is at least 1.
 	needsFullScale bool
+	// adaptMember, if not nil, replaces each member as its Scanner sees it.
+	adaptMember func(*simulatedMember) simulatedDependencies
+}
+
+type simulatedDependencies interface {
+	Store
+	Scheduler
 }
 
 type simulation struct {
@@ -75,8 +82,12 @@ func newSimulation(t *testing.T, storm simulatedStorm) *simulation {
 			workers: make(chan struct{}, 8), keyCount: simulatedPrefixCount * s.prefixKeyCount, startTime: time.Now(),
 			cpu: &resource{unitCount: cmp.Or(storm.coreCount, 2)}, disk: &resource{unitCount: 1}, diskNanosecondsPerByte: 1e9 / cmp.Or(storm.diskBytesPerSecond, 2e9),
 		}
+		var dependencies simulatedDependencies = member
+		if storm.adaptMember != nil {
+			dependencies = storm.adaptMember(member)
+		}
 		member.scanner = New(Options{
-			Store: member, Scheduler: member, StatePool: budget.NewPool("state", 1<<30),
+			Store: dependencies, Scheduler: dependencies, StatePool: budget.NewPool("state", 1<<30),
 			Cache:          budget.NewFixedCache(int64(cmp.Or(storm.cacheBytes, 400e6) * *simulationScale / byteScale)),
 			ChunkSizeBytes: maxChunkSizeBytes / byteScale, BlockSizeBytes: maxBlockSizeBytes / byteScale, MaxListCount: maxAdmittedCount,
 		})
