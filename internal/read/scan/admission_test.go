@@ -24,34 +24,68 @@ func waitForUsage(t *testing.T, slots *fairqueue.Semaphore, expectedCost int64, 
 	})
 }
 
-func TestLaterPageTakesATurnFromAStreamAndFirstPageWaitsForItsEnd(t *testing.T) {
+func TestResumedListTakesATurnFromAStreamAndNewListWaitsForItsEnd(t *testing.T) {
+	f, _ := newListFixture(t, fixtureOptions{MaxListCount: 1})
+	revision, _ := f.Store.GetRevisions()
+	resumedList := newListRequest()
+	resumedList.Revision = int64(revision)
+
+	var streamWriteCount, countAtNewList, countAtResumedList atomic.Int64
+	stream, listsQueued := f.newStream(), make(chan struct{})
+	stream.afterWrite = func(writeCount int) {
+		streamWriteCount.Store(int64(writeCount))
+		<-listsQueued
+	}
+	waitForStream := f.startRead(stream, newListRequest(), true)
+	waitUntil(t, func() bool { return streamWriteCount.Load() > 0 })
+	startList := func(request *pb.RangeRequest, observedCount *atomic.Int64) func() (*pb.RangeResponse, error) {
+		listStream := f.newStream()
+		listStream.afterWrite = func(int) { observedCount.CompareAndSwap(0, streamWriteCount.Load()) }
+		return f.startRead(listStream, request, true)
+	}
+	waitForNewList, waitForResumedList := startList(newListRequest(), &countAtNewList), startList(resumedList, &countAtResumedList)
+	waitForUsage(t, f.scanner.longLists[fairqueue.Normal], slotCost, 2)
+	close(listsQueued)
+	for _, waitForResult := range []func() (*pb.RangeResponse, error){waitForStream, waitForNewList, waitForResumedList} {
+		_, err := waitForResult()
+		require.NoError(t, err)
+	}
+	require.Less(t, countAtResumedList.Load(), streamWriteCount.Load()/4)
+	require.Equal(t, streamWriteCount.Load(), countAtNewList.Load())
+}
+
+func TestLaterPagesWaitForNoSlotAndDelayOnlyFirstPagesOfTheirTenant(t *testing.T) {
+	t.Parallel()
 	f, _ := newListFixture(t, fixtureOptions{MaxListCount: 1})
 	revision, _ := f.Store.GetRevisions()
 	firstPage, laterPage := newListRequest(), newListRequest()
 	firstPage.Limit, laterPage.Limit, laterPage.Revision = 20, 20, int64(revision)
+	slots, closeSlots := f.scanner.pages.openSemaphore(pageSlotsID{isLong: true})
+	defer closeSlots()
 
-	var streamWriteCount, countAtFirstPage, countAtLaterPage atomic.Int64
-	stream, pagesQueued := f.newStream(), make(chan struct{})
-	stream.afterWrite = func(writeCount int) {
-		streamWriteCount.Store(int64(writeCount))
-		<-pagesQueued
+	var results []func() (*pb.RangeResponse, error)
+	mayContinue := make(chan struct{})
+	for range 2 {
+		stream := f.newStream()
+		stream.afterWrite = func(int) { <-mayContinue }
+		results = append(results, f.startRead(stream, laterPage, false))
 	}
-	waitForStream := f.startRead(stream, newListRequest(), true)
-	waitUntil(t, func() bool { return streamWriteCount.Load() > 0 })
-	startPage := func(request *pb.RangeRequest, observedCount *atomic.Int64) func() (*pb.RangeResponse, error) {
-		pageStream := f.newStream()
-		pageStream.afterWrite = func(int) { observedCount.CompareAndSwap(0, streamWriteCount.Load()) }
-		return f.startRead(pageStream, request, false)
-	}
-	waitForFirstPage, waitForLaterPage := startPage(firstPage, &countAtFirstPage), startPage(laterPage, &countAtLaterPage)
-	waitForUsage(t, f.scanner.longLists[fairqueue.Normal], slotCost, 2)
-	close(pagesQueued)
-	for _, waitForResult := range []func() (*pb.RangeResponse, error){waitForStream, waitForFirstPage, waitForLaterPage} {
+	waitForUsage(t, slots, 2*slotCost, 0)
+	results = append(results, f.startRead(f.newStream(), firstPage, false))
+	waitForUsage(t, slots, 2*slotCost, 1)
+
+	otherTenant := f.newStream()
+	otherTenant.ctx = fairqueue.AttachTenant(otherTenant.ctx, fairqueue.Tenant{Name: "other"})
+	_, err := f.readAndVerify(otherTenant, firstPage, false)
+	require.NoError(t, err)
+	_, err = f.readAndVerify(f.newStream(), newListRequest(), true)
+	require.NoError(t, err)
+
+	close(mayContinue)
+	for _, waitForResult := range results {
 		_, err := waitForResult()
 		require.NoError(t, err)
 	}
-	require.Less(t, countAtLaterPage.Load(), streamWriteCount.Load()/4)
-	require.Equal(t, streamWriteCount.Load(), countAtFirstPage.Load())
 }
 
 func TestShortListQueuesAgainAfterAWaitForItsClient(t *testing.T) {

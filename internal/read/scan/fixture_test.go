@@ -93,6 +93,7 @@ func newFixture(t *testing.T, options fixtureOptions) *fixture {
 		}
 		require.LessOrEqual(t, f.scanner.counts.usedBytes, f.scanner.counts.limitBytes)
 		require.Empty(t, f.scanner.counts.builds)
+		require.Empty(t, f.scanner.pages.semaphores)
 		requireIdleCache(t, f.scanner.cache)
 	})
 	return f

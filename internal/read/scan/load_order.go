@@ -122,6 +122,13 @@ func (c *cache) canLoadMoreLocked() bool {
 		(c.runningLoadCount < minRunningLoadCount || !scheduler.IsLimiting(admission.CPU) && !scheduler.IsLimiting(admission.Disk))
 }
 
+// hasSpareCapacity reports whether one more list would wait for neither a load nor the send rate.
+func (c *cache) hasSpareCapacity() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.throttledCounts) == 0 && c.canLoadMoreLocked()
+}
+
 // findLoadCandidatesLocked skips the slots that a running load may absorb.
 func (c *cache) findLoadCandidatesLocked() (candidates loadCandidates) {
 	followsUnplannedLoad, now := false, time.Now()

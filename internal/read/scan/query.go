@@ -24,6 +24,8 @@ type query struct {
 	isCountOnly           bool
 	// isContinuation marks a request with an explicit revision, like every page after the first.
 	isContinuation bool
+	// isPage marks a Range or RangeStream in key order with a limit.
+	isPage bool
 	filter         revisionFilter
 	order          sortOrder
 	// isReversed selects descending key order, which needs no sort. order is then zero.

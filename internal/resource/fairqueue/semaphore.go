@@ -15,6 +15,8 @@ type Semaphore struct {
 	heldCost int64
 	// waiters holds channels that are closed to grant a request. Its next entry does not fit.
 	waiters *Queue[chan struct{}]
+	// overdraftCount counts the calls of Overdraw that have overtaken a waiter.
+	overdraftCount uint64
 }
 
 // NewSemaphore returns a semaphore with the order of NewQueue.
@@ -71,6 +73,24 @@ func (s *Semaphore) Exchange(ctx context.Context, releasedCost int64, request Re
 	return ctx.Err()
 }
 
+// Overdraw acquires cost at once, even above the capacity. So that it starves no waiter, one in resumedWeight calls also grants the next one.
+func (s *Semaphore) Overdraw(cost int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.heldCost += cost; s.waiters.GetLength() > 0 {
+		if s.overdraftCount++; s.overdraftCount%resumedWeight == 0 {
+			s.grantNextLocked()
+			s.releaseLocked(0)
+		}
+	}
+}
+
+func (s *Semaphore) grantNextLocked() {
+	next := s.waiters.PopEntry()
+	s.heldCost += next.Cost
+	close(next.Value)
+}
+
 // Release returns all or part of the cost that the caller holds.
 func (s *Semaphore) Release(cost int64) {
 	s.mutex.Lock()
@@ -84,8 +104,7 @@ func (s *Semaphore) releaseLocked(cost int64) {
 	}
 	s.heldCost -= cost
 	for next := s.waiters.PeekEntry(); next != nil && s.heldCost+next.Cost <= s.capacity; next = s.waiters.PeekEntry() {
-		s.heldCost += next.Cost
-		close(s.waiters.PopEntry().Value)
+		s.grantNextLocked()
 	}
 }
 

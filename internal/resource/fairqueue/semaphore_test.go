@@ -63,3 +63,20 @@ func TestExchangeYieldsToResumedWorkOnly(t *testing.T) {
 		require.Empty(t, newWork)
 	})
 }
+
+func TestOverdraftsWaitForNothingAndStarveNoWaiter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		semaphore := NewSemaphore(1)
+		semaphore.Overdraw(2)
+		waiter := startExchange(t.Context(), semaphore, 0, Request{Cost: 1})
+		for range resumedWeight {
+			synctest.Wait()
+			require.Empty(t, waiter)
+			semaphore.Overdraw(1)
+			semaphore.Release(1)
+		}
+		require.NoError(t, <-waiter)
+		heldCost, _ := semaphore.GetUsage()
+		require.EqualValues(t, 3, heldCost)
+	})
+}
