@@ -94,7 +94,12 @@ func (c *cache) startLoadsLocked() {
 			c.deadlineTimer.Reset(recountInterval)
 			return
 		}
-		target := c.loadTurns.takeTurn(candidates, earliest).target
+		chosen := c.loadTurns.takeTurn(candidates, earliest)
+		if candidates.hasOtherPriorityBefore(chosen) {
+			// After this exchange, as many loads as before precede that of the other priority.
+			earliest.target.load.requestIndex += chosen.deadline - earliest.deadline
+		}
+		target := chosen.target
 		target.load.isStarted = true
 		c.queuedLoadCount--
 		c.runningLoadCount++

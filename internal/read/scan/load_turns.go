@@ -31,6 +31,12 @@ func (c loadCandidates) findEarliest() loadCandidate {
 	return slices.MinFunc(c, func(a, b loadCandidate) int { return cmp.Compare(a.deadline, b.deadline) })
 }
 
+func (c loadCandidates) hasOtherPriorityBefore(candidate loadCandidate) bool {
+	return slices.ContainsFunc(c, func(other loadCandidate) bool {
+		return other.tenant.Priority != candidate.tenant.Priority && other.deadline < candidate.deadline
+	})
+}
+
 // loadTurns divides the loads of each priority among its tenants by start-time fair queueing. A fairqueue.Queue
 // cannot hold loads, because their deadlines and their tenants change while they wait.
 type loadTurns struct {
@@ -47,16 +53,16 @@ func (t loadTurns) getStartTime(tenant fairqueue.Tenant) float64 {
 	return max(t.finishTimes[tenant], t.virtualTimes[tenant.Priority])
 }
 
-// takeTurn returns the candidate that starts in place of earliest, and charges its tenant. That overtakes no load of another
-// priority, and stops waiting for its followers only for a higher weight.
+// takeTurn returns the candidate that starts in place of earliest, and charges its tenant. That stops waiting for its followers only
+// for a higher weight. If it overtakes a load of another priority, the caller must give its deadline to earliest.
 func (t loadTurns) takeTurn(candidates loadCandidates, earliest loadCandidate) loadCandidate {
 	chosen, priority := earliest, earliest.tenant.Priority
 	slices.SortFunc(candidates, func(a, b loadCandidate) int { return cmp.Compare(a.deadline, b.deadline) })
 	for _, candidate := range candidates {
 		if candidate.tenant.Priority != priority {
-			break
+			continue
 		}
-		isEligible := candidate.isDue || getWeight(candidate.tenant) > getWeight(earliest.tenant)
+		isEligible := candidate.isDue || getWeight(candidate.tenant) > getWeight(earliest.tenant) && !candidates.hasOtherPriorityBefore(candidate)
 		if isEligible && t.getStartTime(candidate.tenant) < t.getStartTime(chosen.tenant) {
 			chosen = candidate
 		}

@@ -131,3 +131,32 @@ func TestQueuedLoadsStartByPriorityAndThenByWeight(t *testing.T) {
 	require.Equal(t, []string{"high", "high", "high", "high"}, recorder.tenantNames[:loadsPerTenant])
 	require.ElementsMatch(t, []string{"light", "heavy", "heavy", "heavy"}, recorder.tenantNames[loadsPerTenant:2*loadsPerTenant])
 }
+
+func TestWeightsDelayNoLoadOfAnotherPriority(t *testing.T) {
+	t.Parallel()
+	const rangeKeyCount = 10
+	light, heavy, high := fairqueue.Tenant{Name: "light"}, fairqueue.Tenant{Name: "heavy", Weight: 32}, fairqueue.Tenant{Name: "high", Priority: fairqueue.High}
+	tenants := []fairqueue.Tenant{light, light, light, high, heavy, heavy, heavy, heavy}
+	recorder := &loadRecorder{Scheduler: admission.NewScheduler(2)}
+	f := newFixture(t, fixtureOptions{BlockSizeBytes: 1 << 20, Scheduler: recorder})
+	f.putKeys(rand.New(rand.NewPCG(1, 0)), 0, len(tenants)*rangeKeyCount, 100)
+	f.addRunningLoads(1)
+	var reads []func() (*pb.RangeResponse, error)
+	for index, tenant := range tenants {
+		if tenant == high {
+			// The deadline of this load then lies between those of the other two tenants.
+			f.scanner.cache.mutex.Lock()
+			f.scanner.cache.startedLoadCount += loadsPerPriority + 1
+			f.scanner.cache.mutex.Unlock()
+		}
+		request := f.newPageRequest(index*rangeKeyCount, (index+1)*rangeKeyCount)
+		reads = append(reads, f.startRead(f.newTenantStream(t.Context(), tenant), request, false))
+		f.waitForQueuedLoads(t, len(reads))
+	}
+	f.addRunningLoads(-1)
+	for _, waitForResult := range reads {
+		_, err := waitForResult()
+		require.NoError(t, err)
+	}
+	require.Equal(t, []string{"light", "heavy", "heavy", "high"}, recorder.tenantNames[:4])
+}
