@@ -87,14 +87,15 @@ func (p *Plan) computePressure(previous pressureState, usage memoryUsage, ledger
 	processBytes := min(usableBytes*processPercent/100, min(usableBytes*totalPercent/100, usableBytes*maxUsedPercent/100-p.getBurstMarginBytes())-kernelBytes)
 	state.runtimeLimitBytes = max(processBytes-foreignBytes, usableBytes/3)
 
+	measuredExcessBytes := usage.anonymousBytes + kernelBytes - usableBytes*maxUsedPercent/100
+	excessBytes := max(usage.liveBytes+usableBytes*minGarbagePercent/100-state.runtimeLimitBytes, measuredExcessBytes)
+	hasCollected := usage.collectionCount != previous.collectionCount
+	if measuredExcessBytes > 0 || hasCollected && excessBytes > 0 {
+		// Withholding memory that nobody uses releases nothing, but stops the growth while a collection runs.
+		state.withheldBytes = max(state.withheldBytes, ledger.UnusedSharedBytes)
+	}
 	// A change shows only after the next collections, so each one corrects half of the error.
-	if usage.collectionCount != previous.collectionCount {
-		excessBytes := max(usage.liveBytes+usableBytes*minGarbagePercent/100-state.runtimeLimitBytes,
-			usage.anonymousBytes+kernelBytes-usableBytes*maxUsedPercent/100)
-		if excessBytes > 0 {
-			// Withholding memory that nobody uses releases nothing.
-			state.withheldBytes = max(state.withheldBytes, ledger.UnusedSharedBytes)
-		}
+	if hasCollected {
 		state.withheldBytes = min(max(state.withheldBytes+excessBytes/2, 0), ledger.SharedBytes)
 		state.collectionCount = usage.collectionCount
 	}
