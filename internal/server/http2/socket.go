@@ -10,8 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"levee.example/levee/internal/base/socketio"
 )
 
@@ -29,6 +27,8 @@ type Socket struct {
 	// tls and recordWriter are nil for plaintext.
 	tls          *socketio.TLSConn
 	recordWriter *socketio.Writer
+	// unsentLimit belongs to recordWriter, if there is one.
+	unsentLimit *socketio.UnsentLimit
 	// runBulkWrite is nil unless ScheduleBulkWrites was called.
 	runBulkWrite      *socketio.WriteRunner
 	scheduledDuration atomic.Int64
@@ -55,7 +55,7 @@ func NewSocket(network NetworkConnection, consumedInput []byte) (*Socket, error)
 	if err != nil {
 		return nil, fmt.Errorf("get the descriptor of the connection from %s: %w", network.RemoteAddr(), err)
 	}
-	s := &Socket{network: network, rawSocket: rawSocket, unread: consumedInput}
+	s := &Socket{network: network, rawSocket: rawSocket, unread: consumedInput, unsentLimit: &socketio.UnsentLimit{}}
 	s.writeCallback = s.writeAvailable
 	s.reader = socketio.NewPooledReader(rawSocket, func() int64 {
 		if s.isReading.Store(true); s.usesLargeBuffer.Load() {
@@ -69,7 +69,7 @@ func NewSocket(network NetworkConnection, consumedInput []byte) (*Socket, error)
 // UseTLS must precede Serve. connection has completed its handshake, and writes its records through recordWriter.
 // UseTLS calls its ReleaseMemory.
 func (s *Socket) UseTLS(connection *socketio.TLSConn, recordWriter *socketio.Writer) {
-	s.tls, s.recordWriter = connection, recordWriter
+	s.tls, s.recordWriter, s.unsentLimit = connection, recordWriter, &recordWriter.UnsentLimit
 	connection.ReleaseMemory(s.reader)
 	connection.ObservePartialRecords(func() {
 		s.isInsideRecord.Store(true)
@@ -144,7 +144,7 @@ func (s *Socket) writeVector(buffers [][]byte, isBulk bool) error {
 func (s *Socket) writeAvailable(descriptor uintptr) (isDone bool) {
 	for len(s.unwritten) > 0 {
 		var count int
-		if count, s.writeError = socketio.WriteVector(descriptor, s.unwritten); s.writeError != nil {
+		if count, s.writeError = s.unsentLimit.WriteVector(descriptor, s.unwritten); s.writeError != nil {
 			return !errors.Is(s.writeError, syscall.EAGAIN)
 		}
 		s.writtenBytes.Add(int64(count))
@@ -166,9 +166,7 @@ func skipBytes(buffers [][]byte, sizeBytes int) [][]byte {
 
 // limitUnsentBytes has no effect on a Unix socket, whose send buffer is small and constant.
 func (s *Socket) limitUnsentBytes(sizeBytes int) {
-	_ = s.rawSocket.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, sizeBytes)
-	})
+	_ = s.unsentLimit.SetLimit(s.rawSocket, sizeBytes)
 }
 
 // outputOffsets says that the kernel has taken writtenBytes, of which the peer has acknowledged acknowledgedBytes.

@@ -1,14 +1,11 @@
 package rpc
 
 import (
-	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"levee.example/levee/internal/base/socketio"
 	"levee.example/levee/internal/base/wait"
@@ -165,14 +162,11 @@ func (c *connection) Write(buffer []byte) (int, error) {
 }
 
 // limitUnsentBytes applies maxUnsentHTTPBytes, or smallUnixBufferBytes to a Unix socket.
-func (c *connection) limitUnsentBytes() (err error) {
+func (c *connection) limitUnsentBytes() error {
 	if socket, isUnix := c.socket.(*unixSocket); isUnix {
 		return socket.SetWriteBuffer(smallUnixBufferBytes)
 	}
-	controlErr := c.rawSocket.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentHTTPBytes)
-	})
-	return errors.Join(controlErr, err)
+	return c.socketWriter.UnsentLimit.SetLimit(c.rawSocket, maxUnsentHTTPBytes)
 }
 
 // Close ends the connection's calls, and releases its own memory. That of a call is released when its handler ends.
