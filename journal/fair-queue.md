@@ -32,6 +32,7 @@ The columns are the part of its slot that a short list keeps while it waits for 
 The price of a quarter is that 256 slow short lists make the next one wait until one of them ends. A half would limit clients of 6 MB/s to 770 MB/s in all.
 
 Later pages now wait for a slot. So that they do not wait for a stream to end, a long list queues again after every four blocks. The five simulated storms with pages or 300 lists changed by less than 3%.
+[That wait, and the quarter on an idle member, were later removed.](bugs/slow-clients-hold-list-slots.md)
 
 ## A high priority on a real member
 
