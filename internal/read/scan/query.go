@@ -26,8 +26,8 @@ type query struct {
 	isContinuation bool
 	// isPage marks a Range or RangeStream in key order with a limit.
 	isPage bool
-	filter         revisionFilter
-	order          sortOrder
+	filter revisionFilter
+	order  sortOrder
 	// isReversed selects descending key order, which needs no sort. order is then zero.
 	isReversed bool
 	// isDifference marks a stream of all keys from filter.minMod on, in key order, which a changeTable can serve.
