@@ -50,11 +50,15 @@ func startServer(t *testing.T, handle func(*Stream) error) fixture {
 }
 
 func startServerOfKind(t *testing.T, kind MethodKind, tlsConfig *tls.Config, handle func(*Stream) error) fixture {
+	return startServerWithStreamPool(t, kind, tlsConfig, 4<<20, handle)
+}
+
+func startServerWithStreamPool(t *testing.T, kind MethodKind, tlsConfig *tls.Config, streamPoolBytes int64, handle func(*Stream) error) fixture {
 	plan, err := budget.NewPlan(budget.MinimumBytes, maxMessageBytes)
 	require.NoError(t, err)
 	// These pools have fixed sizes, so that a test can fill them.
 	plan.Connections, plan.ProbeConnections = budget.NewPool("connections", 32<<20), budget.NewPool("probe_connections", 640<<10)
-	plan.Writes.Streams, plan.Writes.LargeMessages = budget.NewPool("streams", 4<<20), budget.NewPool("large_messages", plan.MaxDecodedRequestBytes)
+	plan.Writes.Streams, plan.Writes.LargeMessages = budget.NewPool("streams", streamPoolBytes), budget.NewPool("large_messages", plan.MaxDecodedRequestBytes)
 	plan.Writes.Responses = plan.AddPool("responses", budget.Transient, 4<<20, 0)
 	server := NewServer(Options{
 		Plan: plan, MaxMessageBytes: maxMessageBytes, Logger: slog.New(slog.DiscardHandler),

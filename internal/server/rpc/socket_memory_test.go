@@ -29,7 +29,8 @@ func (f fixture) newStalledClient(t *testing.T) *rawClient {
 
 func TestStalledClientsAboveTheSocketLimitGetTheirStatus(t *testing.T) {
 	piece := make([]byte, 16<<10)
-	server := startServer(t, func(stream *Stream) error {
+	// The sockets must reach their limit before the streams fill their pool.
+	server := startServerWithStreamPool(t, Bidirectional, nil, 8<<20, func(stream *Stream) error {
 		stream.OnStall(sweepInterval, stream.Interrupt)
 		for stream.WaitWritable(stream.Context()) == nil && writeValue(stream, piece, 1, nil) == nil {
 			continue
