@@ -31,4 +31,5 @@ In `namespaces` a load had about a third of the block size, probably because it 
 
 1. Size a load for the lists that have its keys just ahead, not only for its requesters (`computeReadAheadLocked`). The risk is the eviction between two pieces that [list-sharing.md](list-sharing.md) describes.
 2. Keep the lists' positions ordered by key, so that `countListsLocked` and `selectPointsLocked` do not compare every list's keys under the cache's mutex.
-3. Reproduce the reduced `production` storm on idle cores. Lists that wait for followers end together, so one compaction may restart all of them. If so, a list near the compaction revision should stop waiting.
+
+On idle cores the reduced `production` storm ends, but [one with equal ranges hardly did](bugs/lists-restart-forever.md).
