@@ -86,7 +86,10 @@ func (c *copier) findReloadDeletions(ctx context.Context, file *etcdfile.File, b
 
 // mayFollowVersion reports whether later can be an event in the history that had keyValue at loadedRevision.
 func mayFollowVersion(later snapshot.KeyState, keyValue *mvccpb.KeyValue, loadedRevision mvcc.Revision) bool {
-	return later.IsDeleted || later.CreateRevision > loadedRevision || int64(later.CreateRevision) == keyValue.CreateRevision && later.Version > keyValue.Version
+	// DiscardReload writes a version again, with only another mod_revision.
+	restored := &mvccpb.KeyValue{Value: keyValue.Value, Lease: keyValue.Lease, CreateRevision: keyValue.CreateRevision, Version: keyValue.Version, ModRevision: int64(later.Revision)}
+	return later.IsDeleted || later.CreateRevision > loadedRevision ||
+		int64(later.CreateRevision) == keyValue.CreateRevision && later.Version > keyValue.Version || later.Digest == snapshot.ComputeDigest(restored)
 }
 
 func describeKeyState(state snapshot.KeyState) string {

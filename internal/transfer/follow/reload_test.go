@@ -402,3 +402,17 @@ func TestReloadThatEndsWithoutItsSourceHasItsTenants(t *testing.T) {
 	p.promoteTarget()
 	require.Equal(t, expected, listTenants(t, p.targetClient))
 }
+
+func TestSecondStandbyFollowsAStandbyThatHasDiscardedItsReload(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	putKey(t, p.sourceClient, "key")
+	p.followUntil("following the source")
+	second := newClusterPair(t, p.target, membertest.StartCluster(t, 1)[0])
+	second.followUntil("following the source")
+	p.beginTargetSnapshot()
+	p.appendTargetBatch(changes.Batch(nil).Append(changes.Change{Kind: changes.Delete, Revision: p.readTargetStatus().Revision + 1, Key: []byte("key")}))
+	require.NoError(t, getError(follow.DiscardReload(t.Context(), p.options.Target, t.Output())))
+	second.followUntil("following the source")
+	require.Equal(t, describeKeys(t, p.targetClient, 0), describeKeys(t, second.targetClient, 0))
+}
