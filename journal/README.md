@@ -128,6 +128,7 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [The fleet storm on separate machines](fleet-on-separate-machines.md)
 - [Where the storm's time goes](where-the-time-goes.md)
 - [An independent check of release 0.4.0](final-check.md)
+- [What the fixes of 0.5.0 cost in the storm](cost-of-the-fixes.md)
 
 ## Background
 
