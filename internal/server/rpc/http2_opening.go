@@ -36,6 +36,8 @@ type openingRequests struct {
 	// expiryTimes ascends, and has an element for each request. memory covers all but one, which the connection does.
 	expiryTimes []time.Time
 	memory      charge
+	// hasSentGoAway means that net/http ignores new requests, so that no handler would remove them.
+	hasSentGoAway bool
 }
 
 func newOpeningRequests(reservation *budget.Reservation) *openingRequests {
@@ -72,6 +74,9 @@ func (o *openingRequests) waitAndAddRequest(ctx context.Context) {
 func (o *openingRequests) tryAddRequest() bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if o.hasSentGoAway {
+		return true
+	}
 	now := time.Now()
 	o.expiryTimes = slices.DeleteFunc(o.expiryTimes, now.After)
 	if !o.memory.tryResize(int64(len(o.expiryTimes)) * openingRequestBytes) {
@@ -87,6 +92,14 @@ func (o *openingRequests) removeRequest() {
 	defer o.mutex.Unlock()
 	o.expiryTimes = o.expiryTimes[:max(len(o.expiryTimes)-1, 0)]
 	o.memory.tryResize(int64(max(len(o.expiryTimes)-1, 0)) * openingRequestBytes)
+	o.removed.Notify()
+}
+
+// recordGoAway follows the flush of a response with Connection: close. The reader then waits for no request, because it would delay the bodies of accepted ones.
+func (o *openingRequests) recordGoAway() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.hasSentGoAway = true
 	o.removed.Notify()
 }
 

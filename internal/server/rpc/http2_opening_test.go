@@ -52,3 +52,13 @@ func TestHTTP2RequestWithoutMemoryWaitsForThePreviousOne(t *testing.T) {
 		require.InDelta(t, time.Second+openingTimeout, time.Since(startTime), float64(sweepInterval))
 	})
 }
+
+func TestHTTP2RequestsAfterAGoAwayDoNotBlockTheReader(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		opening, startTime := newOpeningRequests(budget.NewPool("buffers", 0).NewReservation(1)), time.Now()
+		time.AfterFunc(time.Second, opening.recordGoAway)
+		opening.addInput(t.Context(), encodeRequests(t, 5))
+		require.Equal(t, time.Second, time.Since(startTime))
+	})
+}

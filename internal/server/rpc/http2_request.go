@@ -102,6 +102,9 @@ func (h *httpClient) serveHTTP2Request(writer http.ResponseWriter, request *http
 	serve(writer, request.WithContext(context.WithValue(request.Context(), http2RequestKey{}, state)))
 	defer time.AfterFunc(drainTimeout, resetStream).Stop()
 	_ = controller.Flush() // This fails only if the client has left.
+	if writer.Header().Get("Connection") == "close" {
+		opening.recordGoAway()
+	}
 }
 
 // refuseHTTP2Request answers in the gateway's format.
