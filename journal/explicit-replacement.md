@@ -23,6 +23,8 @@ If any cluster serves and is not suspended in that way, the restored cluster sus
 - One run with a learner left over from before a restore never served, and its logs were lost. The first guess was the learner's stale leader, which it presents for up to an election timeout.
   So a conflict that no majority has confirmed is retracted if its callers return without a leader within 5 election timeouts. The guess was not confirmed: 163 further runs without the retraction passed.
   The one other failure, in 114 runs with it, had logs: an unrelated cluster on the same machine listed the member's port.
+  Release 0.5.0 was tried on real processes, with one or three restored voters, beside a learner that kept running, resumed from a pause, or restarted. 147 of 150 runs served.
+  The other three were ready but accepted no Put, and their logs were not kept. They ran at about the time when the machine's disk was full, and another test raised `NOSPACE`. The 90 runs after that, with logs, all served.
 
 **Cost.**
 

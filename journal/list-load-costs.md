@@ -13,6 +13,7 @@ Two reduced storms at 6e4f15d, one run each, on 5 cores of a shared machine:
 - `namespaces --members 1 --scale 0.2 --objects 700000 --watchers 200 --write-rate 1500 --memory-limit 1GiB` took 46 s at 2.84 s/GB, and read 0.30 bytes per byte sent.
 - `production --tls=false --members 3 --scale 0.1 --controllers 180 --memory-limit 256MiB --page-size 125 --watchers 200 --arrival-spread 8s` **did not end** in 90 s.
   The cores were saturated, bulk work was at its floor of 0.24 cores when sampled, and lists restarted 305 times with a retention of 30 s.
+  With release 0.5.0 on four cores, one run was valid after 84 s, with 171 restarts. Without compaction it took 52 s, and its median controller 39 s, which exceeds that retention.
 
 | One member, early in the storm | `namespaces` | `production` |
 |---|---|---|

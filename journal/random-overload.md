@@ -131,3 +131,6 @@ The seven runs of the [manual](../docs/guarantees.md#random-overload), at commit
 | 2 GiB | 41085503 | 84.2% | 1 round, 227 MiB | 33 (88 s) | 1 |
 
 That commit [overstated unaccounted memory](bugs/unaccounted-memory-across-scrape-gap.md) when a member answered no scrape while its clients left.
+
+Two of those seeds were started again for release 0.5.0, on four loaded cores, and stopped after 2 minutes for their disk space. The longest gap was 0.4 s in 2 GiB (41085503), and 1.5 s in 512 MiB (18262243651182422655).
+Neither reached the deletion of its largest table, so they do not show that the gap of 88 s is gone.

@@ -11,3 +11,5 @@ In two loaded test runs a member got SIGKILL, once in `TestSnapshotsCrossRelease
 | Another program on the machine | The likeliest. With 32,768 process IDs, they wrapped about every three minutes. Shell scripts ran beside the tests whose exit trap sends SIGKILL to every ID that they had started, exited or not. A signal to a thread's ID kills its whole process |
 
 A load process of the benchmark, which has neither a memory limit of its own nor a parent-death signal, later also ended without any output.
+
+Eight later runs of that test, on four loaded cores of a shared machine, had no SIGKILL. Seven passed, and one raised `NOSPACE` because the machine's disk was full.
