@@ -55,9 +55,11 @@ type Authenticator struct {
 	issuer       atomic.Pointer[TokenScheme]
 	renewalMutex sync.Mutex
 
-	tokens     *cache[verifiedToken]
-	extensions *extensionQueues
-	passwords  *cache[struct{}]
+	tokens *cache[verifiedToken]
+	// sharedTokens has the extensions from the leader, so that those of a whole cluster evict no token that this member has seen.
+	sharedTokens *cache[verifiedToken]
+	extensions   *extensionQueues
+	passwords    *cache[struct{}]
 	// passwordSecret keys the digests in passwords.
 	passwordSecret []byte
 	bcryptQueue    *bcryptQueue
@@ -75,8 +77,9 @@ func NewAuthenticator(options Options) *Authenticator {
 	a := &Authenticator{
 		options:        options,
 		tokens:         newCache[verifiedToken](options.CacheBytes * 3 / 4),
+		sharedTokens:   newCache[verifiedToken](options.CacheBytes / 8),
 		extensions:     newExtensionQueues(),
-		passwords:      newCache[struct{}](options.CacheBytes / 4),
+		passwords:      newCache[struct{}](options.CacheBytes / 8),
 		passwordSecret: []byte(rand.Text()),
 		bcryptQueue:    newBcryptQueue(),
 		failures: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
@@ -89,7 +92,7 @@ func NewAuthenticator(options Options) *Authenticator {
 
 // GetSizeBytes returns the memory of the remembered tokens and passwords.
 func (a *Authenticator) GetSizeBytes() int64 {
-	return a.tokens.getSizeBytes() + a.passwords.getSizeBytes()
+	return a.tokens.getSizeBytes() + a.sharedTokens.getSizeBytes() + a.passwords.getSizeBytes()
 }
 
 // Identify returns the zero Identity for a caller without credentials. Invalid credentials are an error, even beside a valid certificate.
@@ -133,12 +136,15 @@ func (a *Authenticator) checkToken(state *auth.State, encoded string) (auth.Iden
 	scheme, digest := a.options.Tokens, sha256.Sum256(append(make([]byte, 0, 512), encoded...))
 	token, isVerified := a.tokens.get(digest, scheme.getIdleLifetime())
 	if !isVerified {
-		identity, expiryTime, err := scheme.verifyToken(encoded, state, a.options.GetClusterID())
-		if err != nil {
-			return auth.Identity{}, rpctypes.ErrGRPCInvalidAuthToken
+		if token, isVerified = a.sharedTokens.get(digest, 0); !isVerified {
+			identity, expiryTime, err := scheme.verifyToken(encoded, state, a.options.GetClusterID())
+			if err != nil {
+				return auth.Identity{}, rpctypes.ErrGRPCInvalidAuthToken
+			}
+			token = verifiedToken{identity, expiryTime.UnixNano()}
 		}
-		token = verifiedToken{identity, expiryTime.UnixNano()}
-		a.tokens.put(digest, token, len(identity.Name), extendExpiry(expiryTime, time.Now(), scheme.getIdleLifetime()))
+		expiryTime := time.Unix(0, token.sharedExpiryUnixNanoseconds)
+		a.tokens.put(digest, token, len(token.identity.Name), extendExpiry(expiryTime, time.Now(), scheme.getIdleLifetime()))
 	}
 	a.reportUse(digest, token)
 	return token.identity, nil

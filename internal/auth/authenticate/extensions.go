@@ -102,15 +102,15 @@ func (a *Authenticator) reportUse(key digest, token verifiedToken) {
 	}
 	extension := tokenExtension{Digest: slices.Clone(key[:]), Name: []byte(token.identity.Name), Revision: token.identity.Revision, ExpiryTime: expiryTime}
 	if a.extensions.addUnreported(extension) {
-		a.applyExtension(extension)
+		applyExtension(a.tokens, extension)
 	}
 }
 
 // applyExtension never shortens the validity of a token.
-func (a *Authenticator) applyExtension(extension tokenExtension) {
+func applyExtension(tokens *cache[verifiedToken], extension tokenExtension) {
 	if len(extension.Digest) == len(digest{}) && time.Now().Before(extension.ExpiryTime) {
 		identity := auth.Identity{Name: string(extension.Name), Revision: extension.Revision}
-		a.tokens.put(digest(extension.Digest), verifiedToken{identity, extension.ExpiryTime.UnixNano()}, len(identity.Name), extension.ExpiryTime)
+		tokens.put(digest(extension.Digest), verifiedToken{identity, extension.ExpiryTime.UnixNano()}, len(identity.Name), extension.ExpiryTime)
 	}
 }
 
@@ -151,7 +151,7 @@ func (a *Authenticator) ShareExtensions(ctx context.Context, isAuthEnabled func(
 			a.extensions.appendToLog(extensionExchange{Extensions: response.Extensions})
 		}
 		for _, extension := range response.Extensions {
-			a.applyExtension(extension)
+			applyExtension(a.sharedTokens, extension)
 		}
 		request.LogID, request.LogLength = response.LogID, response.LogLength
 	}

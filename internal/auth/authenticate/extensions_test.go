@@ -2,7 +2,10 @@ package authenticate
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/auth"
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 func TestTokenInUseSurvivesTheFailureOfItsMember(t *testing.T) {
@@ -58,4 +62,40 @@ func TestExtensionLogIsBoundedAndSendsEachExtensionOnce(t *testing.T) {
 	second := queues.appendToLog(extensionExchange{LogID: first.LogID, LogLength: first.LogLength, Extensions: []tokenExtension{{Revision: 9}}})
 	require.Equal(t, []tokenExtension{{Revision: 9}}, second.Extensions)
 	require.Len(t, queues.appendToLog(extensionExchange{LogID: "another leader", LogLength: second.LogLength}).Extensions, maxExtensionCount)
+}
+
+func TestExtensionsOfOtherMembersEvictNoTokenInUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := newTestAuthenticator(t, "simple")
+		go member.ShareExtensions(t.Context(), func() bool { return true }, func(context.Context, []byte) ([]byte, error) {
+			response := extensionExchange{Extensions: make([]tokenExtension, maxExtensionCount)}
+			for index := range response.Extensions {
+				key := sha256.Sum256(fmt.Append(nil, time.Now(), index))
+				response.Extensions[index] = tokenExtension{Digest: key[:], Name: []byte("bob"), ExpiryTime: time.Now().Add(time.Minute)}
+			}
+			return json.Marshal(response)
+		})
+		token := issueToken(t, member, alice)
+		for range 4 {
+			require.Equal(t, alice, identifyToken(member, token))
+			time.Sleep(40 * time.Second)
+		}
+		require.LessOrEqual(t, member.GetSizeBytes(), int64(testCacheBytes))
+	})
+}
+
+func TestExtensionsOfTwoBusyMembersReachAThird(t *testing.T) {
+	expectedfailure.Run(t, "the leader has dropped extensions", func(t *testing.T) {
+		queues := newExtensionQueues()
+		third := queues.appendToLog(extensionExchange{})
+		for range 2 {
+			queues.appendToLog(extensionExchange{Extensions: make([]tokenExtension, maxExtensionCount)})
+		}
+		receivedCount := 0
+		for range 2 {
+			third = queues.appendToLog(extensionExchange{LogID: third.LogID, LogLength: third.LogLength})
+			receivedCount += len(third.Extensions)
+		}
+		require.Equal(t, 2*maxExtensionCount, receivedCount, "the leader has dropped extensions")
+	})
 }

@@ -1,0 +1,15 @@
+# The tokens of other members evict tokens in use
+
+**Found by** the tester of the fix that [shares a token's use](token-in-use-expires-on-other-members.md). No release had the bug.
+
+**Symptom.** Three members of 256 MiB had 1,600 simple tokens each, all in use. Each member rejected over half of its own.
+
+**Cause.** Received extensions went into the cache of the member's own tokens, which so had to hold those of the whole cluster.
+
+**Fix.** They have a cache of their own, which a member consults only for a token that it does not remember.
+
+**Cost.** That cache takes half of the memory for remembered passwords. It holds a sixth as many tokens as the member's own cache, and beyond that a token is again valid only where it was used.
+
+**Test.** `TestExtensionsOfOtherMembersEvictNoTokenInUse`.
+
+**Still open.** The leader keeps only 512 extensions, and drops the rest of a burst: `TestExtensionsOfTwoBusyMembersReachAThird`. No fix has been tried.
