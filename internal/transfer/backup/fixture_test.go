@@ -175,6 +175,15 @@ func restorePoint(t *testing.T, store objectstore.Store, point backup.Point) *me
 	return membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: path})[0]
 }
 
+// waitUntilRestored restores the archive's last state until isExpected accepts it.
+// Each attempt is a subtest, whose end stops its member and deletes its files.
+func (f *fixture) waitUntilRestored(isExpected func(*testing.T, *membertest.Member) bool) {
+	f.waitUntil(func() (isDone bool) {
+		require.True(f.t, f.t.Run("restore", func(t *testing.T) { isDone = isExpected(t, restorePoint(t, f.options.Store, backup.Point{})) }))
+		return isDone
+	})
+}
+
 // readKeys returns every field of the keys at revision, or at the current one if that is zero.
 func readKeys(t *testing.T, client *clientv3.Client, revision mvcc.Revision) []string {
 	response, err := client.Get(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(int64(revision)))

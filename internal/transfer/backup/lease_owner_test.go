@@ -70,11 +70,11 @@ func TestArchivedLeaseCountsTowardItsTenant(t *testing.T) {
 	f.waitUntilArchived()
 	// Periodic reads record the tenants and the owners, so one segment may lack them.
 	const expectedError = "has 2 leases, and --max-leases is 2"
-	for endTime := time.Now().Add(30 * time.Second); !strings.Contains(fmt.Sprint(err), expectedError) && time.Now().Before(endTime); f.waitUntilArchived() {
-		restored := restorePoint(t, f.options.Store, backup.Point{})
+	endTime := time.Now().Add(30 * time.Second)
+	f.waitUntilRestored(func(t *testing.T, restored *membertest.Member) bool {
 		_, err = connectAsRoot(t, restored).Grant(ctx, 3600)
-		restored.Stop()
-	}
+		return strings.Contains(fmt.Sprint(err), expectedError) || time.Now().After(endTime)
+	})
 	require.ErrorContains(t, err, expectedError)
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/replication/consensus"
@@ -152,12 +151,6 @@ func TestLeasesUsersRolesAndTenantsSurvive(t *testing.T) {
 		require.NoError(t, err)
 		return grant.ID
 	}
-	connectAsRoot := func(m *membertest.Member) *clientv3.Client {
-		client, err := clientv3.New(clientv3.Config{Endpoints: []string{m.ClientURL}, Username: "root", Password: "secret", Logger: zap.NewNop()})
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = client.Close() })
-		return client
-	}
 	old := grantLease(1001)
 	f.startRecording()
 	keyless, revoked := grantLease(1002), grantLease(1003)
@@ -169,25 +162,24 @@ func TestLeasesUsersRolesAndTenantsSurvive(t *testing.T) {
 	requireSuccess(f.client.UserGrantRole(ctx, "root", "root"))
 	requireSuccess(f.client.RoleAdd(ctx, "reader"))
 	requireSuccess(f.client.AuthEnable(ctx))
-	getTTL := func(client *clientv3.Client, id clientv3.LeaseID) int64 {
+	getTTL := func(t *testing.T, client *clientv3.Client, id clientv3.LeaseID) int64 {
 		response, err := client.TimeToLive(ctx, id)
 		require.NoError(t, err)
 		return response.GrantedTTL
 	}
 
 	earlier := restorePoint(t, f.options.Store, backup.Point{Revision: leasedRevision}).NewClient()
-	require.Equal(t, []int64{1001, 1003}, []int64{getTTL(earlier, old), getTTL(earlier, revoked)})
+	require.Equal(t, []int64{1001, 1003}, []int64{getTTL(t, earlier, old), getTTL(t, earlier, revoked)})
 	// The listings that find these changes are periodic.
-	f.waitUntil(func() bool {
-		m := restorePoint(t, f.options.Store, backup.Point{})
-		defer m.Stop()
-		client := connectAsRoot(m)
+	f.waitUntilRestored(func(t *testing.T, m *membertest.Member) bool {
+		client := connectAsRoot(t, m)
 		status, err := client.AuthStatus(ctx)
 		require.NoError(t, err)
-		if !status.Enabled || getTTL(client, revoked) != 0 || getTTL(client, keyless) != 1002 || !hasTenant(t, client) {
+		if !status.Enabled || getTTL(t, client, revoked) != 0 || getTTL(t, client, keyless) != 1002 || !hasTenant(t, client) {
 			return false
 		}
-		requireSuccess(client.RoleGet(ctx, "reader"))
+		_, err = client.RoleGet(ctx, "reader")
+		require.NoError(t, err)
 		return true
 	})
 	require.Len(t, f.listObjects("snapshots"), 1)

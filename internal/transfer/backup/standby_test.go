@@ -59,10 +59,8 @@ func runProvisionalTTL(t *testing.T, startsBeforeMigration bool) {
 		changes.Change{Kind: changes.Put, Key: []byte("key"), Revision: 2, CreateRevision: 2, Version: 1, Lease: leaseID})
 	f.waitUntilArchived()
 	executeAction(changes.AppendBatch, changes.Change{Kind: changes.SetLease, Lease: leaseID, TTLSeconds: finalTTLSeconds})
-	f.waitUntil(func() bool {
-		f.waitUntilArchived()
-		restored := restorePoint(t, f.options.Store, backup.Point{})
-		defer restored.Stop()
+	f.waitUntilArchived()
+	f.waitUntilRestored(func(t *testing.T, restored *membertest.Member) bool {
 		lease, err := restored.NewClient().TimeToLive(t.Context(), clientv3.LeaseID(leaseID))
 		require.NoError(t, err)
 		return lease.GrantedTTL == finalTTLSeconds
