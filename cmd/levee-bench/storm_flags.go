@@ -59,6 +59,7 @@ func addStormFlags(command *cobra.Command) *stormFlags {
 	flags.BoolVar(&f.measuresRoofline, "roofline", false, "also run each storm on the roofline server, for the bound (default: true for named storms on one machine)")
 	flags.Var(sizeFlag[int64]{&f.quotaBytes}, "quota", "--quota-backend-bytes of every member")
 	flags.DurationVar(&options.FollowerStopDuration, "stopped-follower", 0, "pause a follower for this long after the warm-up; it resumes when the storm begins")
+	flags.IntVar(&options.StalledWatcherCount, "stalled-watchers", 0, "further watchers of all keys that read nothing until the storm has ended")
 	flags.IntVar(&options.RepeatCount, "repeats", 0, "further storms after the first, under the same writes")
 	flags.DurationVar(&options.RepeatPause, "repeat-pause", time.Minute, "time from the end of a storm to the next")
 	flags.BoolVar(&options.EndsAfterLists, "lists-only", false, "end the storm after the last list, for a server whose watches never catch up")
@@ -101,6 +102,7 @@ func (f *stormFlags) buildStorms(command *cobra.Command, names, serverCommand []
 	if f.quotaBytes > 0 {
 		plain.Cluster.ExtraArguments = append(plain.Cluster.ExtraArguments, fmt.Sprintf("--quota-backend-bytes=%d", f.quotaBytes))
 	}
+	plain.StalledWatcherCommand = []string{plain.ClientCommand[0], loadProcessCommandName}
 	isOnOneMachine := startsCluster && f.listenAddress == ""
 	if f.measuresRoofline && !isOnOneMachine {
 		return nil, errors.New("--roofline measures this machine, so it excludes --endpoints and --listen")

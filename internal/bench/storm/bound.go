@@ -82,7 +82,7 @@ func (o StormOptions) newRooflineOptions() StormOptions {
 	}
 	o.Name += " on the roofline server"
 	o.Fault, o.EndsAfterLists, o.RepeatCount, o.FollowerStopDuration = FaultNone, false, 0, 0
-	o.DiskBytesPerSecond, o.DiskOperationsPerSecond, o.LearnerCount = 0, 0, 0
+	o.DiskBytesPerSecond, o.DiskOperationsPerSecond, o.LearnerCount, o.StalledWatcherCount = 0, 0, 0, 0
 	const warmUp = 3 * time.Second
 	o.Traffic.WarmUp, o.SharedWarmUp = min(o.Traffic.WarmUp, warmUp), min(o.SharedWarmUp, warmUp)
 	return o

@@ -26,11 +26,12 @@ type StormResult struct {
 	ListWireBytes  int64 `json:"list_wire_bytes"`
 	WatchWireBytes int64 `json:"watch_wire_bytes"`
 	// RestartedListCount is the number of lists that started again from their first key.
-	RestartedListCount int            `json:"restarted_lists"`
-	CompactedListCount int            `json:"compacted_lists"`
-	MemberCounters     MemberCounters `json:"member_counters,omitzero"`
-	Warm               WarmResult     `json:"warm,omitzero"`
-	Tenants            []TenantResult `json:"tenants,omitempty"`
+	RestartedListCount int                  `json:"restarted_lists"`
+	CompactedListCount int                  `json:"compacted_lists"`
+	MemberCounters     MemberCounters       `json:"member_counters,omitzero"`
+	Warm               WarmResult           `json:"warm,omitzero"`
+	Tenants            []TenantResult       `json:"tenants,omitempty"`
+	StalledWatchers    StalledWatcherResult `json:"stalled_watchers,omitzero"`
 	// The remaining figures cover the time until the last list ended.
 	ListedBytes int64 `json:"listed_bytes"`
 	// ServerCPUSecondsPerGB includes the writes and watches. NetServerCPUSecondsPerGB

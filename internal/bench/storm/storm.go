@@ -25,6 +25,9 @@ type StormOptions struct {
 	FaultDelay, FaultDuration time.Duration
 	// FollowerStopDuration, if not zero, is how long a follower is paused before the storm. It resumes when the storm begins.
 	FollowerStopDuration time.Duration
+	// StalledWatcherCount further watchers read nothing during the storm. StalledWatcherCommand starts a process that calls load.Serve.
+	StalledWatcherCount   int
+	StalledWatcherCommand []string
 	// DiskBytesPerSecond limits the sum of each member's reads and writes after the load, and
 	// DiskOperationsPerSecond each of the two. Zero is unlimited.
 	DiskBytesPerSecond, DiskOperationsPerSecond int
@@ -47,7 +50,7 @@ type StormOptions struct {
 }
 
 func (o StormOptions) validate() error {
-	violations := []error{o.Options.validate(), o.validateFault(), o.validateFollowerStop(), o.validateSavedViews()}
+	violations := []error{o.Options.validate(), o.validateFault(), o.validateFollowerStop(), o.validateStalledWatchers(), o.validateSavedViews()}
 	if len(o.Cluster.ClientNames) > 0 && len(o.Endpoints) > 0 {
 		violations = append(violations, errors.New("tenants need certificates from the benchmark, so they exclude endpoints"))
 	}
@@ -118,7 +121,7 @@ func runOnOneCluster(ctx context.Context, storms []StormOptions, joined clients.
 			if err != nil {
 				return nil, err
 			}
-			if runErr = run.runRounds(ctx, startTime); runErr == nil {
+			if runErr = run.runRoundsWithStalledWatchers(ctx, startTime); runErr == nil {
 				runErr = run.finishTenantProbes(ctx)
 			}
 		} else {
@@ -132,7 +135,7 @@ func runOnOneCluster(ctx context.Context, storms []StormOptions, joined clients.
 			runs[len(runs)-1].takeReport(ctx)
 			var startTime time.Duration
 			if startTime, runErr = run.warmUpSharedCluster(ctx); runErr == nil {
-				runErr = run.runRounds(ctx, startTime)
+				runErr = run.runRoundsWithStalledWatchers(ctx, startTime)
 			}
 		}
 		if runs = append(runs, run); runErr != nil || !run.isClusterReusable() {

@@ -10,6 +10,7 @@ import (
 
 	"levee.example/levee/internal/bench/workload"
 	"levee.example/levee/internal/tools/localcluster"
+	"levee.example/levee/internal/tools/localcluster/binarytest"
 )
 
 func newFullSizeStorms(names ...string) []StormOptions {
@@ -65,6 +66,22 @@ func TestStormWithAStoppedFollower(t *testing.T) {
 	require.NotNil(t, report.CatchUp.Seconds)
 	require.Equal(t, "follower stopped", report.Phases[1].Name)
 	require.Equal(t, 2.0, report.Phases[1].Seconds)
+}
+
+func TestStormWithStalledWatchers(t *testing.T) {
+	options := StormOptions{Options: newTestOptions(t), Fault: FaultNone, StalledWatcherCount: 3, RepeatCount: 1, RepeatPause: 5 * time.Second}
+	binary, err := binarytest.BuildCommand(t.Context(), t.TempDir(), "levee-bench")
+	require.NoError(t, err)
+	options.StalledWatcherCommand = []string{binary, "load-process"}
+	// The writes fill the window of a stalled watcher within a second, and no compaction precedes its resumption.
+	options.Traffic.MeanObjectSizeBytes, options.Traffic.CompactionInterval = 20_000, 0
+	options.Cluster.ExtraArguments = append(options.Cluster.ExtraArguments, "--watch-stall-timeout=1s")
+	report, err := RunStorm(t.Context(), options)
+	requireCorrectRun(t, report, err)
+	require.GreaterOrEqual(t, report.Verified.WatchCount, options.Traffic.WatcherCount+2*options.Traffic.ControllerCount+3)
+	// The number of evictions depends on the machine's speed.
+	stalled := report.Storm.StalledWatchers
+	require.Equal(t, StalledWatcherResult{Count: 3, EvictedCount: stalled.EvictedCount, ResumedCount: stalled.EvictedCount}, stalled)
 }
 
 func TestPlainStormHasTheDefaultTraffic(t *testing.T) {

@@ -105,6 +105,9 @@ func (r *Report) addStormRows(t *table) {
 	if r.CatchUp != nil {
 		t.addRow("Stopped follower's catch-up\t%s (%s, %d writes behind)", formatSeconds(r.CatchUp.Seconds), r.CatchUp.Member, r.CatchUp.FaultWriteCount)
 	}
+	if stalled := r.Storm.StalledWatchers; stalled.Count > 0 {
+		t.addRow("Stalled watchers\t%d, of which %d were evicted and %d resumed", stalled.Count, stalled.EvictedCount, stalled.ResumedCount)
+	}
 	if len(r.Storm.Tenants) > 0 {
 		t.addRow("Tenants\t%s", formatTenants(r.Storm.Tenants))
 	}
