@@ -134,7 +134,8 @@ func (e *engine) getCopyBacklogBytes() int64 {
 }
 
 // copyValues flushes the index, and copies the values of its events. Unless isComplete, it leaves a
-// remainder after the first window that would make a small run. It also ends early while isCopierPaused.
+// remainder after the first window that would make a small run, and any while shouldCopierWaitForMerges.
+// It also ends early while isCopierPaused.
 func (e *engine) copyValues(ctx context.Context, isComplete bool) error {
 	// A flush can wait for disk space indefinitely, and ctx cannot end a wait for copyMutex.
 	if err := e.flushIndex(ctx); err != nil {
@@ -147,7 +148,7 @@ func (e *engine) copyValues(ctx context.Context, isComplete bool) error {
 		if copied.through.Compare(durable.lastEvent) >= 0 || !isRequired && durable.loggedBytes-copied.loggedBytes < e.limits.copyBatchBytes {
 			return nil
 		}
-		if e.isCopierPaused() {
+		if e.isCopierPaused() || !isComplete && e.shouldCopierWaitForMerges() {
 			return nil
 		}
 		if err := e.copyNextWindow(copied, durable.lastEvent, e.newStepRunner(ctx)); err != nil {

@@ -138,3 +138,10 @@ func CommitEventRows(w *Writer) error { return w.commitBatch() }
 
 // CommitAllRows hands all rows of w to the index, without publishing them.
 func CommitAllRows(w *Writer) error { return w.flushBatch() }
+
+// CopyDueValues runs the copier as its background loop does, and returns the backlog that remains.
+func CopyDueValues(t *testing.T, s *Store) (backlogBytes int64) {
+	e := s.engine.Load()
+	require.NoError(t, e.copyValues(t.Context(), false))
+	return e.getCopyBacklogBytes()
+}

@@ -73,7 +73,7 @@ func (e *engine) newCopyTask() func(context.Context) error {
 	lastCompleteTime := time.Now()
 	return func(ctx context.Context) error {
 		if time.Since(lastCompleteTime) < e.options.CopyDelay {
-			if e.isCopyBatchFull() {
+			if e.isCopyBatchFull() && !e.shouldCopierWaitForMerges() {
 				return e.copyValues(ctx, false)
 			}
 			return nil

@@ -23,6 +23,12 @@ const (
 	maxWriteDelay = 100 * time.Millisecond
 	// writeCapacityTimeout is how long a write waits at complete back-pressure before it is refused.
 	writeCapacityTimeout = 5 * time.Second
+
+	// minWriteBytesPerSecond are admitted at complete back-pressure, which can last for a whole merge of any size.
+	// The rate is far below that of background work, so the backlog still shrinks. It is also the largest such write.
+	minWriteBytesPerSecond = 64 << 10
+	// writeOverheadBytes is added to the size of such a write for its index rows.
+	writeOverheadBytes = 128
 )
 
 // engineStatistics is a recent sample of the sizes that are too costly to compute for each write.
@@ -98,16 +104,37 @@ func (e *engine) getValuePressure() float64 {
 	return max(computePressure(e.getCopyBacklogBytes(), backlogBytes, 2*backlogBytes), runPressure)
 }
 
-func (e *engine) getPressure() float64 {
-	metadata := e.index.GetMetadataUsage()
-	return max(e.getValuePressure(), computePressure(e.statistics.Load().level0Percent, minPressureLevel0Percent, 2*minPressureLevel0Percent),
-		computePressure(metadata.MergeableBytes, metadata.LimitBytes/2, metadata.LimitBytes))
+// shouldCopierWaitForMerges reports whether the run count completes back-pressure. Each further run would
+// then prolong the stop of the writes. A nearly full disk needs the copier to free the log.
+func (e *engine) shouldCopierWaitForMerges() bool {
+	return e.statistics.Load().mergeableRunCount >= 2*minPressureRunCount && !e.options.Disk.IsNearlyFull()
 }
 
-// WaitForWriteCapacity delays a write before it is proposed while background work is behind. The
-// delay grows with the backlog, and at the limit lasts until the backlog shrinks, or ends in
-// budget.ErrExhausted. It normally returns at once and takes no lock.
+func (e *engine) getMetadataPressure() float64 {
+	metadata := e.index.GetMetadataUsage()
+	return computePressure(metadata.MergeableBytes, metadata.LimitBytes/2, metadata.LimitBytes)
+}
+
+func (e *engine) getPressure() float64 {
+	return max(e.getValuePressure(), computePressure(e.statistics.Load().level0Percent, minPressureLevel0Percent, 2*minPressureLevel0Percent),
+		e.getMetadataPressure())
+}
+
+// admitAtMinRate charges a write to minWriteBytesPerSecond, if it fits. No rate of bytes bounds the
+// memory of small tables, which every flush adds, so their limit admits nothing.
+func (s *Store) admitAtMinRate(sizeBytes int) bool {
+	return s.engine.Load().getMetadataPressure() < 1 && s.minWriteRate.AllowN(time.Now(), sizeBytes+writeOverheadBytes)
+}
+
+// WaitForWriteCapacity is AdmitWrite for a bulk load, which gets no part of minWriteBytesPerSecond.
 func (s *Store) WaitForWriteCapacity(ctx context.Context) error {
+	return s.AdmitWrite(ctx, minWriteBytesPerSecond+1)
+}
+
+// AdmitWrite delays a write of sizeBytes before it is proposed while background work is behind. The
+// delay grows with the backlog. At the limit it lasts until the backlog shrinks or the write fits in
+// minWriteBytesPerSecond, or ends in budget.ErrExhausted. It normally returns at once and takes no lock.
+func (s *Store) AdmitWrite(ctx context.Context, sizeBytes int) error {
 	for totalDelay := time.Duration(0); ; totalDelay += maxWriteDelay {
 		pressure := s.engine.Load().getPressure()
 		if pressure == 0 {
@@ -125,7 +152,7 @@ func (s *Store) WaitForWriteCapacity(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if pressure < 1 {
+		if pressure < 1 || s.admitAtMinRate(sizeBytes) {
 			return nil
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/index"
@@ -62,6 +63,8 @@ type Store struct {
 	defragmentations *wait.Coalescer
 	// valueReaders holds *valueReader.
 	valueReaders sync.Pool
+	// minWriteRate counts the bytes of the writes that pass complete back-pressure.
+	minWriteRate *rate.Limiter
 
 	// revisionMutex protects revisionChanged, which is nil without waiters and is closed to wake them.
 	revisionMutex   sync.Mutex
@@ -78,6 +81,7 @@ func Open(options Options) (*Store, error) {
 	}
 	s := &Store{options: options, closed: make(chan struct{}), hashSlot: semaphore.NewWeighted(1), defragmentations: wait.NewCoalescer()}
 	s.writer.store = s
+	s.minWriteRate = rate.NewLimiter(minWriteBytesPerSecond, minWriteBytesPerSecond)
 	s.pins.pins = map[*Pin]struct{}{}
 	s.valueReaders.New = func() any { return new(valueReader) }
 	s.indexCache = index.NewCache(options.IndexCache)

@@ -133,7 +133,7 @@ func (e *Executor) admitStoredPuts(ctx context.Context, largestKeyBytes, sizeByt
 	if err := e.admitKey(largestKeyBytes); err != nil {
 		return err
 	}
-	return e.store.WaitForWriteCapacity(ctx)
+	return e.store.AdmitWrite(ctx, sizeBytes)
 }
 
 // Compact discards the history before revision, and returns the store's
