@@ -6,14 +6,15 @@
 
 **Cause.** The call tries its cleanup once, and that needs the quorum too.
 
-**Open.** `concurrency.Mutex` and `concurrency.Election` use an existing key of their lease without a write, so nothing in the store distinguishes the key of a failed call from that of a holder.
-A key that stays is a delay, and a deleted one lets two clients hold the name.
+**Fix.** The member repeats the cleanup every 0.5 s after the call has returned. That is safe only since [`Mutex` and `Election` write a key that they take over](canceled-lock-deletes-key-of-a-mutex.md), so it needs format version 5.
 
 **Failed attempts.**
 
-- Repeating the cleanup every 0.5 s after the call had returned. It deleted the key of a `Mutex` or an `Election` with the same lease, and a second client acquired the name. It was in no release.
+- The same repetition without that write. It deleted the key of a `Mutex` or an `Election` with the same lease, and a second client acquired the name. It was in no release.
 - Repeating it only while an older key exists. `Mutex` then reports an expired session, but `Election` does not read its key after its wait, and there were two leaders.
 
-The single cleanup has the same race with a caller that cancels its call and uses one of those types at once. It lasts for one write, as with etcd. Without that cleanup, every canceled call would block the name.
+**Cost.** About 2 KiB for each pending cleanup. Without that memory, the key stays.
 
-**Tests.** `TestCallThatHasFailedDeletesNoKeyOfTheConcurrencyPackage` fails with either attempt. `TestCallThatLosesItsQuorumLeavesNoKey` and `TestCanceledCallDeletesNoKeyOfAMutex` are expected to fail.
+**Open.** The key also stays if the member restarts first, or never learns the outcome of the write. Another member cannot tell it from the key of a call that has succeeded. That would need a durable record of each waiting call, and was not built.
+
+**Tests.** `TestCallThatLosesItsQuorumLeavesNoKey`. `TestCallThatHasFailedDeletesNoKeyOfTheConcurrencyPackage` fails with either attempt. `TestCallWhoseMemberRestartsLeavesNoKey` is expected to fail.
