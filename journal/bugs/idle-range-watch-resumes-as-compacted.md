@@ -14,7 +14,7 @@ but a program that takes any response for a change, or reads `Events[0]`, would 
 
 **Cost.** One more scan of the compacted events' keys (0.4 s per million random keys, in one run), 200 KiB, and a physical compaction that starts up to 250 ms plus that scan later. Unlike etcd, such a new watch from a compacted revision above 1 is accepted.
 
-**Open.** The set is lost in a restart, and a snapshot does not carry it. Storing it needs a new format.
+**Open.** A snapshot does not carry the set, although [a restart now keeps it](restart-forgets-compacted-keys.md).
 
 **Tests.** `TestIdleRangeWatchResumesAfterACompactionThatItsMemberMissed`, `TestCompactedRangeWatchOfClientV3ResumesOnlyIfItsRangeIsUnchanged`, `TestRangeWatchDoesNotResumeAcrossUnknownHistory`, `TestChangedKeysOmitsNoChange`.
-`TestIdleRangeWatchResumesOnARestartedMember` is expected to fail.
+`TestIdleRangeWatchResumesAfterASnapshot` is expected to fail.

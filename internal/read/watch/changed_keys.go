@@ -33,12 +33,11 @@ func (c *changedKeys) findInterval(key []byte) int {
 	return sort.Search(len(c.intervals), func(index int) bool { return c.intervals[index].last >= string(key) })
 }
 
-// addChange requires that revision is at least that of every earlier call.
 func (c *changedKeys) addChange(key []byte, revision mvcc.Revision) {
 	key = truncateChangedKey(key)
 	index := c.findInterval(key)
 	if index < len(c.intervals) && c.intervals[index].first <= string(key) {
-		c.intervals[index].revision = revision
+		c.intervals[index].revision = max(c.intervals[index].revision, revision)
 		return
 	}
 	copied := string(key)

@@ -20,7 +20,7 @@ const (
 	firstWrittenRevision = 2
 )
 
-// compactedHistory remembers which keys have changed in the revisions that were compacted while the Hub ran.
+// compactedHistory remembers which keys have changed in the revisions that this member has compacted.
 type compactedHistory struct {
 	options *Options
 	// lock protects the fields below. It is held during a scan.
@@ -29,7 +29,9 @@ type compactedHistory struct {
 	changes       changedKeys
 	firstRevision mvcc.Revision
 	next          mvcc.Sequence
-	// pin keeps the events from next on, or is nil.
+	// storedRevision is next.Revision at the last writeSummary. A restart continues the scan there.
+	storedRevision mvcc.Revision
+	// pin keeps the events from storedRevision on, or else from next on, or is nil.
 	pin *mvcc.Pin
 }
 
@@ -37,6 +39,10 @@ func newCompactedHistory(options *Options) *compactedHistory {
 	c := &compactedHistory{options: options, lock: semaphore.NewWeighted(1)}
 	_, compacted := options.Store.GetRevisions()
 	c.restartAt(max(compacted+1, firstWrittenRevision))
+	if err := c.loadSummary(); err != nil {
+		options.Logger.Warn("cannot read the keys of compacted revisions; idle watches of ranges can end as compacted", "error", err)
+	}
+	c.storedRevision = c.next.Revision
 	c.movePin()
 	return c
 }
@@ -48,16 +54,32 @@ func (c *compactedHistory) restartAt(revision mvcc.Revision) {
 // movePin replaces the pin, which may have expired, and for which a snapshot installation waits.
 func (c *compactedHistory) movePin() {
 	defer c.pin.Release()
-	c.pin, _ = c.options.Store.AcquirePin(c.next.Revision) // After an error, the next scan fails too.
+	var err error
+	if c.pin, err = c.options.Store.AcquirePin(c.storedRevision); err != nil {
+		c.pin, _ = c.options.Store.AcquirePin(c.next.Revision) // After an error, the next scan fails too.
+	}
 }
 
-// followCompactions runs until ctx ends.
+// followCompactions runs until ctx ends, and then once more, so that a stop loses no compaction.
 func (c *compactedHistory) followCompactions(ctx context.Context) {
-	for wait.SleepFor(ctx, c.options.MonitorInterval) == nil && c.lock.Acquire(ctx, 1) == nil {
-		c.addCompactedEvents(ctx)
-		c.movePin()
-		c.lock.Release(1)
+	for isRunning := true; isRunning; {
+		isRunning = wait.SleepFor(ctx, c.options.MonitorInterval) == nil
+		c.recordCompactions(context.WithoutCancel(ctx))
 	}
+}
+
+// recordCompactions requires a ctx that never ends. It does not hold lock while it writes, so no watch waits for the disk.
+func (c *compactedHistory) recordCompactions(ctx context.Context) {
+	_ = c.lock.Acquire(ctx, 1)
+	defer c.lock.Release(1)
+	if c.addCompactedEvents(ctx); c.storedRevision != c.next.Revision {
+		summary := c.newStoredSummary()
+		c.lock.Release(1)
+		c.writeSummary(summary)
+		_ = c.lock.Acquire(ctx, 1)
+		c.storedRevision = summary.NextRevision
+	}
+	c.movePin()
 }
 
 // addCompactedEvents advances next past the compaction revision. If it cannot read an event, it forgets all earlier ones.

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
 	"levee.example/levee/internal/tools/expectedfailure"
@@ -96,19 +98,95 @@ func TestRangeWatchDoesNotResumeAcrossUnknownHistory(t *testing.T) {
 	}
 }
 
-// A new Hub knows nothing of the revisions that were compacted before it started.
+// newStoringFixture has a Hub that stores its summary in a data directory.
+func newStoringFixture(t *testing.T, monitorInterval time.Duration) (*fixture, *datadir.Directory) {
+	directory, err := datadir.Open(vfs.NewMem(), "data")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, directory.Close()) })
+	return newFixture(t, Options{SummaryStorage: directory, MonitorInterval: monitorInterval}), directory
+}
+
+// restartHub calls whileStopped without a Hub.
+func (f *fixture) restartHub(whileStopped func()) {
+	options := f.hub.options
+	options.Cache, options.Registerer = budget.NewFixedCache(8<<20), nil
+	f.hub.Close()
+	whileStopped()
+	var err error
+	f.hub, err = NewHub(options)
+	require.NoError(f.t, err)
+}
+
 func TestIdleRangeWatchResumesOnARestartedMember(t *testing.T) {
 	t.Parallel()
+	// With this interval, only the stop records the compaction.
+	f, _ := newStoringFixture(t, time.Hour)
+	startRevision := f.Put("first", "")
+	f.Put("changed/key", "")
+	compacted := f.Put("second", "")
+	f.Compact(compacted)
+	f.restartHub(func() { require.NoError(t, f.Store.WaitForReclamation(t.Context(), compacted)) })
+	require.True(t, f.isPrefixResumed("idle", startRevision), "the watch resumed as compacted")
+	require.False(t, f.isPrefixResumed("changed", startRevision))
+}
+
+func TestSummaryIsStoredBeforeItsEventsAreReclaimed(t *testing.T) {
+	t.Parallel()
+	f, directory := newStoringFixture(t, 20*time.Millisecond)
+	f.Put("first", "")
+	compacted := f.Put("second", "")
+	f.CompactPhysically(compacted)
+	summary, err := directory.ReadChangedKeys()
+	require.NoError(t, err)
+	require.Contains(t, string(summary), fmt.Sprintf(`"next_revision":%d,`, compacted+1))
+}
+
+func TestStoredSummaryHidesNoChange(t *testing.T) {
+	t.Parallel()
+	for name, replaceSummary := range map[string]string{
+		"outdated":        "",
+		"malformed":       "{",
+		"unknown version": `{"version": 2, "first_revision": 2, "next_revision": 100}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, directory := newStoringFixture(t, 20*time.Millisecond)
+			startRevision := f.Put("first", "")
+			f.CompactPhysically(f.Put("second", ""))
+			// An earlier release compacts without a summary.
+			f.restartHub(func() {
+				f.Put("changed/key", "")
+				f.Delete("changed/key")
+				f.CompactPhysically(f.Put("third", ""))
+				if replaceSummary != "" {
+					require.NoError(t, directory.WriteChangedKeys([]byte(replaceSummary)))
+				}
+			})
+			require.False(t, f.isPrefixResumed("changed", startRevision))
+		})
+	}
+}
+
+func TestSummaryAheadOfItsStoreSkipsNoRevision(t *testing.T) {
+	t.Parallel()
+	f, directory := newStoringFixture(t, 20*time.Millisecond)
+	startRevision := f.Put("first", "")
+	f.CompactPhysically(f.Put("second", ""))
+	f.restartHub(func() {
+		require.NoError(t, directory.WriteChangedKeys([]byte(`{"version": 1, "first_revision": 2, "next_revision": 100}`)))
+	})
+	expectedRevision := f.Put("idle/key", "")
+	require.EqualValues(t, expectedRevision, f.resumeWatch(ClientV3, "idle/", "idle0", startRevision).Events[0].Kv.ModRevision)
+}
+
+// A snapshot has neither the compacted events nor its sender's summary.
+func TestIdleRangeWatchResumesAfterASnapshot(t *testing.T) {
+	t.Parallel()
 	expectedfailure.Run(t, "the watch resumed as compacted", func(t *testing.T) {
-		f := newFixture(t, Options{})
-		startRevision := f.Put("first", "")
-		f.CompactPhysically(f.Put("second", ""))
-		options := f.hub.options
-		options.Cache, options.Registerer = budget.NewFixedCache(8<<20), nil
-		f.hub.Close()
-		var err error
-		f.hub, err = NewHub(options)
-		require.NoError(t, err)
+		f, leader := newFixture(t, Options{}), mvcctest.New(t, mvcctest.Options{})
+		startRevision := leader.Put("first", "")
+		leader.CompactPhysically(leader.Put("second", ""))
+		f.InstallSnapshot(leader)
 		require.True(t, f.isPrefixResumed("idle", startRevision), "the watch resumed as compacted")
 	})
 }

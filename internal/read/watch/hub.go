@@ -81,6 +81,8 @@ type Options struct {
 	GetSpareDiskBytes func() int64
 	// GetImportedRevision bounds the revisions that were copied from another cluster, and can lack events. It may be nil if there are none.
 	GetImportedRevision func() mvcc.Revision
+	// SummaryStorage may be nil.
+	SummaryStorage SummaryStorage
 
 	ProgressNotifyInterval time.Duration
 	// StallTimeout is how long a stream that is not shared may accept nothing.

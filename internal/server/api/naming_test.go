@@ -73,3 +73,24 @@ func TestEndpointWatchContinuesAfterAnotherStreamStallsItsConnection(t *testing.
 	require.NoError(t, writer.AddEndpoint(ctx, "service/second", endpoints.Endpoint{Addr: "second"}))
 	require.Len(t, <-updates, 1, "the stall closed the channel of endpoint updates")
 }
+
+func TestEndpointWatchContinuesAfterACompactionAndRestarts(t *testing.T) {
+	t.Parallel()
+	member, ctx := membertest.StartCluster(t, 1)[0], newWatchContext(t)
+	client := member.NewClient()
+	startRevision := putWatchedKeys(t, client, 1, 1)
+	_, err := client.Compact(ctx, putWatchedKeys(t, client, 3, 1))
+	require.NoError(t, err)
+	for range 2 {
+		member.Stop()
+		member.Start()
+		member.WaitUntilReady()
+	}
+	// This is the request with which clientv3 resumes an idle watch that has had no progress notification.
+	responses := client.Watch(ctx, "service/", clientv3.WithPrefix(), clientv3.WithRev(startRevision))
+	_, err = client.Put(ctx, "service/first", "")
+	require.NoError(t, err)
+	response := <-responses
+	require.NoError(t, response.Err())
+	require.Len(t, response.Events, 1)
+}

@@ -23,9 +23,17 @@ func computeChecksum(contents []byte) uint32 {
 	return crc32.Update(formatVersion, crc32.MakeTable(crc32.Castagnoli), contents)
 }
 
+func prependChecksum(contents []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(nil, computeChecksum(contents)), contents...)
+}
+
 // ReadIdentity returns what WriteIdentity last stored, or nil if it was never called.
 func (d *Directory) ReadIdentity() ([]byte, error) {
-	path := d.getPath(identityName)
+	return d.readChecksummedFile(d.getPath(identityName))
+}
+
+// readChecksummedFile returns nil if path does not exist.
+func (d *Directory) readChecksummedFile(path string) ([]byte, error) {
 	file, err := d.fs.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
@@ -51,6 +59,5 @@ func (d *Directory) WriteIdentity(identity []byte) error {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	contents := append(binary.LittleEndian.AppendUint32(nil, computeChecksum(identity)), identity...)
-	return diskio.ReplaceFile(d.fs, d.getPath(identityName), contents)
+	return diskio.ReplaceFile(d.fs, d.getPath(identityName), prependChecksum(identity))
 }
