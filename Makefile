@@ -85,7 +85,7 @@ s3-test: bin/weed
 
 # It needs root, and Debian's packages patroni and postgresql.
 patroni-test:
-	go test -tags patroni -count=1 -parallel 14 ./test/patroni
+	go test -tags patroni -count=1 -parallel 15 ./test/patroni
 
 # Every fault at every step of a cutover and of a reload, from each source. cluster-test runs four of these cases.
 migration-fault-test: bin/etcd-3.5 bin/etcd-3.6 bin/etcd bin/etcdutl

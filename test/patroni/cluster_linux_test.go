@@ -37,9 +37,9 @@ type cluster struct {
 	hasAuth bool
 }
 
-func startCluster(t *testing.T, hasAuth bool) *cluster {
+func startCluster(t *testing.T, hasAuth bool, arguments ...string) *cluster {
 	started, err := testbed.Start(t.Context(), testbed.Options{
-		Command: []string{membertest.BuildBinary(t), "serve"}, MemberCount: 3, Directory: t.TempDir(), MemoryBudgetBytes: 256 << 20, Arguments: []string{tokenLifetimeFlag},
+		Command: []string{membertest.BuildBinary(t), "serve"}, MemberCount: 3, Directory: t.TempDir(), MemoryBudgetBytes: 256 << 20, Arguments: append(arguments, tokenLifetimeFlag),
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, started.Close()) })

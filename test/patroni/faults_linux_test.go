@@ -4,6 +4,7 @@ package patroni
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/bench/verify/testbed"
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/tools/localcluster"
 )
@@ -178,4 +180,39 @@ func TestPrimaryMovesFromAFencedClusterToItsTarget(t *testing.T) {
 		primary.requireNoDemotion(t)
 		require.Contains(t, target.GetEndpoints(), primary.getCurrentURL(t))
 	})
+}
+
+func TestPrimaryMovesFromASuspendedMember(t *testing.T) {
+	runWithAndWithoutAuth(t, func(t *testing.T, c *cluster) {
+		primary := startPrimary(t, c.GetEndpoints(), c.getPatroniSettings())
+		time.Sleep(faultDuration)
+		members, currentURL := c.GetMembers(), primary.getCurrentURL(t)
+		restored := members[slices.IndexFunc(members, func(m *localcluster.Member) bool { return m.ClientURL != currentURL })]
+		backupPath := filepath.Join(t.TempDir(), "backup")
+		arguments := []string{"snapshot", "save", backupPath, "--endpoints", restored.ClientURL}
+		if c.hasAuth {
+			arguments = append(arguments, "--user", rootCredentials)
+		}
+		runLevee(t, arguments...)
+		// The restored cluster of one member suspends the other two. It would suspend itself if they reached it before it serves.
+		c.Network.Isolate(restored.Index)
+		testbed.SetArguments(restored, testbed.FormatInitialCluster(restored))
+		require.NoError(t, errors.Join(c.StopMembers(t.Context(), restored), c.RestoreBackup(t.Context(), backupPath, restored), c.StartMembers(restored)))
+		require.Eventually(t, func() bool { return isServing(t, restored) }, startTimeout, pollInterval, "the restored member does not serve")
+		c.Network.Heal()
+		time.Sleep(faultDuration)
+		primary.requireNoDemotion(t)
+		require.Equal(t, restored.ClientURL, primary.getCurrentURL(t))
+	})
+}
+
+func TestPrimaryOutlivesItsJWTs(t *testing.T) {
+	t.Parallel()
+	keyPath := filepath.Join(t.TempDir(), "key")
+	require.NoError(t, os.WriteFile(keyPath, []byte("secret"), 0o600))
+	c := startCluster(t, true, "--auth-token=jwt,sign-method=HS256,ttl=12s,priv-key="+keyPath)
+	primary := startPrimary(t, c.GetEndpoints(), c.getPatroniSettings())
+	time.Sleep(3 * faultDuration)
+	primary.requireNoDemotion(t)
+	require.Greater(t, strings.Count(primary.readLog(t), "Trying to authenticate"), 3)
 }

@@ -97,10 +97,7 @@ func (a *Authenticator) GetSizeBytes() int64 {
 
 // Identify returns the zero Identity for a caller without credentials. Invalid credentials are an error, even beside a valid certificate.
 func (a *Authenticator) Identify(state *auth.State, caller Caller) (auth.Identity, error) {
-	values := caller.GetMetadata(rpctypes.TokenFieldNameGRPC)
-	if len(values) == 0 {
-		values = caller.GetMetadata(rpctypes.TokenFieldNameSwagger)
-	}
+	values := getCredentials(caller)
 	switch {
 	case len(values) > 0 && strings.HasPrefix(values[0], "Basic "):
 		name, password, _ := (&http.Request{Header: http.Header{"Authorization": values}}).BasicAuth()
@@ -111,6 +108,23 @@ func (a *Authenticator) Identify(state *auth.State, caller Caller) (auth.Identit
 		return auth.Identity{Name: caller.GetCertificateName()}, nil
 	}
 	return auth.Identity{}, nil
+}
+
+func getCredentials(caller Caller) []string {
+	if values := caller.GetMetadata(rpctypes.TokenFieldNameGRPC); len(values) > 0 {
+		return values
+	}
+	return caller.GetMetadata(rpctypes.TokenFieldNameSwagger)
+}
+
+// GetFixedExpiryTime returns false unless caller has a valid token that no use extends.
+func (a *Authenticator) GetFixedExpiryTime(state *auth.State, caller Caller) (expiryTime time.Time, exists bool) {
+	values := getCredentials(caller)
+	if a.options.Tokens.isSimple || len(values) == 0 {
+		return time.Time{}, false
+	}
+	_, expiryTime, err := a.options.Tokens.verifyToken(strings.TrimPrefix(values[0], "Bearer "), state, a.options.GetClusterID())
+	return expiryTime, err == nil
 }
 
 // checkBasicCredentials takes NAME:PASSWORD. Both parts may contain colons, so it tries each user whose name fits, the longest first.

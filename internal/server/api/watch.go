@@ -53,8 +53,10 @@ func (s *Server) handleWatch(stream Stream) error {
 	watchStream.SetWatcherLimit(tenantWatchers{guarded})
 	lifetime, getError := s.getWatchLifetime(stream)
 	cancelEnd := context.AfterFunc(lifetime, func() { watchStream.End(getError()) })
+	cancelExpiry := s.endPatroniWatchWithToken(stream, watchStream)
 	return stream.ServeRequests(watchStream.HandleRequest, func(err error) error {
 		cancelEnd()
+		cancelExpiry()
 		return convertWatchError(watchStream.Finish(err))
 	})
 }

@@ -2,7 +2,9 @@ package api
 
 import (
 	"fmt"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -75,4 +77,14 @@ func (s *Server) endRevokedWatches() {
 			return
 		}
 	}
+}
+
+// endPatroniWatchWithToken makes Patroni log in again when its JWT expires. Its renewals do not, but the list that precedes its next watch does.
+func (s *Server) endPatroniWatchWithToken(caller Caller, watchStream *watch.Stream) (cancel func() bool) {
+	if isPatroniCall(caller) {
+		if expiryTime, exists := s.Authenticator.GetFixedExpiryTime(s.Executor.GetAuthState(), caller); exists {
+			return time.AfterFunc(time.Until(expiryTime), func() { watchStream.End(rpctypes.ErrGRPCInvalidAuthToken) }).Stop
+		}
+	}
+	return func() bool { return false }
 }

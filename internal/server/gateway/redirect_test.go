@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -89,4 +91,28 @@ func TestRenewalOfPatroniWithAnInvalidTokenCanBeRepeated(t *testing.T) {
 	require.NoError(t, err)
 	require.Regexp(t, `^{"code":\s*14,`, c.readBody(response.Body))
 	require.NoError(t, response.Body.Close())
+}
+
+func TestWatchOfPatroniEndsWhenItsJWTExpires(t *testing.T) {
+	t.Parallel()
+	keyPath := filepath.Join(t.TempDir(), "key")
+	require.NoError(t, os.WriteFile(keyPath, []byte("secret"), 0o600))
+	c := newClient(t, membertest.StartCluster(t, 1, "--bcrypt-cost=4", "--auth-token=jwt,sign-method=HS256,ttl=3s,priv-key="+keyPath)[0])
+	c.postJSON("/v3/auth/user/add", `{"name": "root", "password": "password"}`, http.StatusOK)
+	c.postJSON("/v3/auth/user/grant", `{"user": "root", "role": "root"}`, http.StatusOK)
+	c.postJSON("/v3/auth/enable", `{}`, http.StatusOK)
+	var login struct{ Token string }
+	require.NoError(t, json.Unmarshal([]byte(c.postJSON("/v3/auth/authenticate", `{"name": "root", "password": "password"}`, http.StatusOK)), &login))
+	postWithToken := func(path, body string) string {
+		request, err := http.NewRequestWithContext(c.ctx, http.MethodPost, c.url+path, strings.NewReader(body))
+		require.NoError(t, err)
+		request.Header = http.Header{"User-Agent": {"Patroni/3.0.2"}, "Authorization": {login.Token}}
+		response, err := c.transport.RoundTrip(request)
+		require.NoError(t, err)
+		defer func() { _ = response.Body.Close() }()
+		return c.readBody(response.Body)
+	}
+	require.Regexp(t, `(?s)"created":\s*true.*invalid auth token`, postWithToken("/v3/watch", `{"create_request": {`+allKeys+"}}"))
+	// Patroni lists its keys next, and logs in after this error.
+	require.Contains(t, postWithToken("/v3/kv/range", "{"+allKeys+"}"), "invalid auth token")
 }
