@@ -4,6 +4,7 @@
 - **Symptom.** When others need the memory of a stalled list, the member closes that list's connection. Every call on it gets `Unavailable`.
 - **Cause.** The list's unsent bytes are in grpc-go's transport and in the socket, and a status would queue behind them.
 - **Fix.** The [own HTTP/2 server](../http2-server.md#stalled-streams) resets only that stream, if the client still reads its socket: `TestStalledListEndsAloneWhenOthersNeedItsMemory`.
-- **Open.** Otherwise the blocked write holds the stream's buffers and a part of a frame, which HTTP/2 cannot abandon. No other call of that connection gets a response meanwhile.
-  Keeping it open would need a charged copy of that write, when memory is short. That was not built.
-- **Test.** `TestStalledResponseInABlockedSocketLeavesItsConnectionOpen` is expected to fail.
+- **A socket that is not read.** Its blocked write held the stream's buffers and a part of a frame, which HTTP/2 cannot abandon, so the connection was still closed.
+  That write now continues from a copy of its remainder, which is charged to `write_buffers`. With TLS, its encrypted records are that copy. The stream's reset follows it.
+- **Cost.** An uncontended mutex around each plaintext write. Such a connection keeps up to one batch, until others need that pool or the sockets' memory, or for 10 minutes. Without memory for the copy, it is closed as before.
+- **Tests.** `TestStalledResponseInABlockedSocketLeavesItsConnectionOpen`, and the others in `detached_write_test.go`.

@@ -85,7 +85,8 @@ type TLSConn struct {
 	socket     *recordSocket
 	batchBytes int
 	// writeMutex is held during Write.
-	writeMutex sync.Mutex
+	writeMutex         sync.Mutex
+	hasEncryptedVector atomic.Bool
 	// The next four fields are set by ReleaseMemory.
 	peerChain    atomic.Pointer[PeerChain]
 	peerName     string

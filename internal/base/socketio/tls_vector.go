@@ -21,8 +21,13 @@ func (c *TLSConn) WriteVector(buffers [][]byte) (err error) {
 	}
 	c.socket.startCollecting()
 	err = c.encryptVector(buffers)
+	c.hasEncryptedVector.Store(true)
+	defer c.hasEncryptedVector.Store(false)
 	return cmp.Or(c.socket.writeCollected(), err)
 }
+
+// HasEncryptedVector reports whether a WriteVector is in progress that no longer reads its buffers.
+func (c *TLSConn) HasEncryptedVector() bool { return c.hasEncryptedVector.Load() }
 
 func (c *TLSConn) encryptVector(buffers [][]byte) (err error) {
 	joiner := recordJoiners.Get().(*bufio.Writer)

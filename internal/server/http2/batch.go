@@ -26,6 +26,8 @@ type batch struct {
 	endsInScratch bool
 	// completedItems are released after the write.
 	completedItems *outputItem
+	// referencesItems means that vector has a buffer of an item. isDetached is set by TryDetachWrite.
+	referencesItems, isDetached bool
 
 	vectorArray  [maxVectorLength][]byte
 	scratchArray [scratchBytes]byte
@@ -41,7 +43,7 @@ func acquireBatch() *batch {
 
 func releaseBatch(b *batch) {
 	clear(b.vector)
-	b.completedItems, b.bulkBytes = nil, 0
+	b.completedItems, b.bulkBytes, b.referencesItems, b.isDetached = nil, 0, false, false
 	batches.Put(b)
 }
 
@@ -90,6 +92,7 @@ func (b *batch) addData(item *outputItem, limitBytes int) (payloadBytes int) {
 	for payloadBytes == 0 || !item.separatesBuffers && payloadBytes < limitBytes && len(item.buffers) > 0 && b.hasCapacity() {
 		sizeBytes := min(len(item.buffers[0]), limitBytes-payloadBytes)
 		b.addBuffer(item.buffers[0][:sizeBytes])
+		b.referencesItems = b.referencesItems || !b.endsInScratch
 		item.buffers = skipBytes(item.buffers, sizeBytes)
 		payloadBytes += sizeBytes
 	}

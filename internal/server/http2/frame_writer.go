@@ -91,6 +91,7 @@ func (w *frameWriter) writeBatchLocked() {
 	startTime := time.Now()
 	w.runUnlocked(func() error { return c.socket.writeVector(batch.vector, batch.bulkBytes >= minBulkWriteBytes) })
 	w.batch = nil
+	c.memory.trySetPart(detachedWritePart, 0)
 	// The member's own queue says nothing about the path, and smaller writes would lengthen it.
 	w.setBatchLimitLocked(computeBatchLimit(w.batchLimitBytes, batch.sizeBytes, time.Since(startTime)-c.socket.takeScheduledDuration()))
 

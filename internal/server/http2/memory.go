@@ -61,6 +61,8 @@ const (
 	readBufferPart
 	controlQueuePart
 	batchPart
+	// detachedWritePart is for the copy of TryDetachWrite.
+	detachedWritePart
 	memoryPartCount
 )
 

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -42,11 +44,13 @@ type Socket struct {
 	// isInsideRecord is true while it waits with the buffer of an incomplete TLS record.
 	isInsideRecord atomic.Bool
 
-	// The next three fields belong to the writing goroutine. writeCallback is bound once, so that a write does not allocate.
+	// The next two fields belong to the writing goroutine. writeCallback is bound once, so that a write does not allocate.
 	writeCallback func(descriptor uintptr) (isDone bool)
-	unwritten     [][]byte
 	writeError    error
 	writtenBytes  atomic.Int64
+	// unwrittenMutex protects unwritten and its buffers. It follows the connection's mutex, and is not held while a write waits.
+	unwrittenMutex sync.Mutex
+	unwritten      [][]byte
 }
 
 // NewSocket wraps network. consumedInput is the plaintext that protocol detection has already read.
@@ -135,13 +139,39 @@ func (s *Socket) writeVector(buffers [][]byte, isBulk bool) error {
 		s.recordWriter.SetRunner(run)
 		return s.tls.WriteVector(buffers)
 	}
-	s.unwritten = buffers
+	s.setUnwritten(buffers)
 	err := s.rawSocket.Write(run.WrapCallback(s.writeCallback))
-	s.unwritten = nil
+	s.setUnwritten(nil)
 	return cmp.Or(err, os.NewSyscallError("writev", s.writeError))
 }
 
+func (s *Socket) setUnwritten(buffers [][]byte) {
+	s.unwrittenMutex.Lock()
+	defer s.unwrittenMutex.Unlock()
+	s.unwritten = buffers
+}
+
+// tryCopyUnwritten reports whether a writeVector is in progress that no longer reads its argument. tryReserve precedes a copy.
+func (s *Socket) tryCopyUnwritten(tryReserve func(sizeBytes int) bool) bool {
+	if s.tls != nil {
+		return s.tls.HasEncryptedVector()
+	}
+	s.unwrittenMutex.Lock()
+	defer s.unwrittenMutex.Unlock()
+	sizeBytes := 0
+	for _, buffer := range s.unwritten {
+		sizeBytes += len(buffer)
+	}
+	if sizeBytes == 0 || !tryReserve(sizeBytes) {
+		return false
+	}
+	s.unwritten = [][]byte{slices.Concat(s.unwritten...)}
+	return true
+}
+
 func (s *Socket) writeAvailable(descriptor uintptr) (isDone bool) {
+	s.unwrittenMutex.Lock()
+	defer s.unwrittenMutex.Unlock()
 	for len(s.unwritten) > 0 {
 		var count int
 		if count, s.writeError = s.unsentLimit.WriteVector(descriptor, s.unwritten); s.writeError != nil {

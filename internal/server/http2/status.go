@@ -15,6 +15,8 @@ type ConnectionStatus struct {
 	IsPacing bool
 	// WriteBufferBytes is the heap of the write in progress. The connection's Memory covers only the part that exceeds a minimal write.
 	WriteBufferBytes int
+	// IsWriteDetached means that TryDetachWrite has succeeded for that write, so no stream need show its stall.
+	IsWriteDetached bool
 	// IncompleteInputBytes is the heap that holds an incomplete frame or TLS record. The connection's Memory does not cover it.
 	IncompleteInputBytes int64
 	// UnacknowledgedBytes is the output in the kernel at the last sample. The peer has accepted none for SocketStallDuration.
@@ -70,7 +72,8 @@ func (c *Connection) getStatusLocked() ConnectionStatus {
 		}
 	}
 	if batch := c.writer.batch; batch != nil {
-		if status.WriteBufferBytes = batchMemoryBytes; c.socket.tls != nil {
+		status.IsWriteDetached = batch.isDetached
+		if status.WriteBufferBytes = batchMemoryBytes + c.memory.partBytes[detachedWritePart]; c.socket.tls != nil {
 			status.WriteBufferBytes += batch.sizeBytes
 		}
 		if status.SocketStallDuration > 0 {

@@ -91,7 +91,7 @@ func (s *Server) closeStalledConnections(usages []connectionUsage) {
 		}
 		for index, holder := range poolHolders {
 			_, poolHolders[index].heldBytes = holder.connection.selectReclaimableHTTPCalls(pool)
-			if streams, needsClose := holder.connection.selectStreams(isReclaimable); needsClose || len(streams) > 0 {
+			if streams, isWriteBlocked := holder.connection.selectStreams(isReclaimable); isWriteBlocked || len(streams) > 0 {
 				poolHolders[index].heldBytes = pool.GetHeldBytes(holder.connection.clientID)
 			}
 		}
@@ -158,9 +158,8 @@ func (s *Server) canHoldMemory(method *servedMethod, pool *budget.Pool) bool {
 	return pool == method.Pools.Streams || pool == method.Pools.Responses || s.preemptionQueues[pool] == nil && pool != plan.ListSend && pool != plan.WatchSend
 }
 
-// selectStreams calls isSelected under c.mutex. It also reports whether only closing the connection frees the
-// memory of its calls: a blocked write keeps its buffers.
-func (c *connection) selectStreams(isSelected func(*Stream) bool) (streams []*Stream, needsClose bool) {
+// selectStreams calls isSelected under c.mutex. It also reports whether a blocked write keeps memory of the connection's calls.
+func (c *connection) selectStreams(isSelected func(*Stream) bool) (streams []*Stream, isWriteBlocked bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, stream := range c.streams {
@@ -173,8 +172,8 @@ func (c *connection) selectStreams(isSelected func(*Stream) bool) (streams []*St
 
 // endStalledCalls aborts the selected streams of holder, or closes its connection if that would not free their memory.
 func (s *Server) endStalledCalls(limitName string, holder stalledHolder, isSelected func(*Stream) bool) {
-	streams, needsClose := holder.connection.selectStreams(isSelected)
-	if needsClose {
+	streams, isWriteBlocked := holder.connection.selectStreams(isSelected)
+	if isWriteBlocked && (len(streams) == 0 || !holder.connection.transport.Load().TryDetachWrite()) {
 		s.closeHolders(limitName, holder)
 		return
 	}

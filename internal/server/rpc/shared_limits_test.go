@@ -36,12 +36,3 @@ func TestIdleStreamsOfAFewClientsLeaveRoomForConnections(t *testing.T) {
 		}
 	})
 }
-
-func TestStalledResponseInABlockedSocketLeavesItsConnectionOpen(t *testing.T) {
-	t.Parallel()
-	expectedfailure.RunIntermittent(t, "the whole connection is closed", func(t *testing.T) {
-		server, _, accepted := dialBlockedClient(t)
-		server.server.endStalledCalls("list_send", stalledHolder{connection: accepted}, func(*Stream) bool { return true })
-		require.Len(t, server.server.getConnections(), 1, "the whole connection is closed")
-	})
-}

@@ -155,6 +155,9 @@ func (c *connection) sweepStreams(status *http2.ConnectionStatus, usage *connect
 			actions = append(actions, func() { c.transport.Load().AdvertiseStreamLimit(streamCount) })
 		}
 	}
+	if status.IsWriteDetached {
+		usage.stallDuration, usage.drainDuration = status.SocketStallDuration, status.SocketStallDuration
+	}
 	stallDurations := map[*Stream]time.Duration{}
 	for _, stalled := range status.StalledStreams {
 		stallDurations[(*Stream)(stalled.Memory.(*streamAccount))] = stalled.Duration
