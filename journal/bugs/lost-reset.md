@@ -11,5 +11,8 @@ A client that really does not read has no such problem, because its next read se
 
 **Tests.** `TestResponseSurvivesPacketLossAtTheSocketLimit` and `TestPacketLossKeepsNoConnectionAboveTheBudget`. The client's socket drops its input with a filter.
 
-**Open.** If the pool is full too, or the outage lasts for `--list-stall-timeout` while others need the call's memory, the member still resets the connection: `TestClientLearnsOfACloseAboveTheBudgetAfterAnOutage`.
+**Open.** If that pool is full too, the member still resets the connection: `TestClientLearnsOfACloseAboveTheBudgetAfterAnOutage`. Otherwise a call whose memory others need [ends alone](stalled-list-closes-connection.md), which TCP retransmits.
 TCP retransmits a FIN only after all earlier data, so a reliable close would keep the memory that it has to free. The client's keepalive ends the wait.
+
+**Rejected attempt.** After the reset, a new socket sent SYNs from the listener's port to the client's. The kernel retransmits those, and the client's answer causes another reset.
+On loopback, outside Levee, that ended the wait. But the bind fails unless the listener has `SO_REUSEPORT`, with which a second member could share its port unnoticed. A member would also dial its clients.
