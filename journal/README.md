@@ -121,6 +121,7 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [What the fixes of 0.3.0 cost in the storm](cost-of-fixes.md)
 - [Checking the promises from outside](fault-checking.md)
 - [Bugs found](bugs-found.md)
+- [The promises that 0.4.0 narrowed](narrowed-promises.md)
 - [Suspected bugs that are limits](accepted-limits.md)
 - [Processes that got SIGKILL on a shared machine](unexplained-kills.md)
 - [Full-scale storms around the change of transport](full-scale-storms.md)

@@ -19,3 +19,41 @@ The seeds, in that order: 7461064604206002382, 14083217740765683197, 69483673832
 - The two valid runs of a7fe76d took 13% longer than the median of 0.4.0, and lie within its range. The times rise with the steal: 0.4.0 took 57 s with up to 1.3 stolen cores and 69 s with 4, and a7fe76d took 65 s with 3.
   So the runs show no cost, and cannot exclude one of about a tenth.
 - The CPU time of a whole valid run, with its clients, was 2,290 to 2,523 s for 0.4.0, and 2,466 and 2,515 s for a7fe76d.
+
+## At 2580f30
+
+The same method.
+
+| Run | Commit | Verdict | Storm, s | Lists only, s | Write p99, ms | Watch lag p99, ms | Failed writes | Memory, MiB | Server CPU, s/GB | Load, s | Steal before and in the storm, cores |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 8d1d636 | **Invalid** | 130.6 | 111.4 | 3,277 | 897 | 0 | 1,509 | 0.55 | 80.0 | 7.0, 11.1 |
+| 2 | 2580f30 | Valid | 96.1 | 82.4 | 136 | 156 | 0 | 1,512 | 0.83 | 71.6 | 6.1, 7.3 |
+| 3 | 8d1d636 | Valid | 72.2 | 66.5 | 119 | 154 | 0 | 1,491 | 0.84 | 69.9 | 6.8, 4.5 |
+| 4 | 2580f30 | Valid | 49.9 | 46.5 | 55 | 67 | 0 | 1,525 | 0.86 | 77.7 | 0.5, 0.0 |
+| 5 | 8d1d636 | Valid | 51.9 | 48.3 | 69 | 80 | 0 | 1,511 | 0.91 | 52.3 | 0.0, 0.6 |
+| 6 | 2580f30 | Valid | 60.6 | 56.4 | 73 | 84 | 0 | 1,516 | 1.02 | 55.9 | 0.0, 1.3 |
+
+The seeds, in that order: 16515799689155944760, 7444107360755103054, 14143986271055041564, 16669614045783208563, 7012740378605987680 and 10307830841809562182.
+
+- Run 1, of 0.4.0, exceeded the limit of 1 s for the write p99, while the hypervisor withheld 11.1 cores. No run had a wrong answer, a leader change or an OOM kill.
+  So 0.4.0 can also be invalid under high steal. That supports steal as the cause of the invalid run of a7fe76d (14.6 cores), but does not prove it.
+- The median of 2580f30 is 60.6 s (49.9 to 96.1). That of the two valid runs of 0.4.0 is 62.05 s (51.9 to 72.2), or 72.2 s with the invalid run.
+  Sorted by the steal in the storm, the six runs are also sorted by time, whatever the commit. The three with at most 1.3 stolen cores took 51.9 s for 0.4.0, and 49.9 and 60.6 s for 2580f30.
+  So the runs show neither a cost nor a gain, and cannot exclude a cost of about a tenth.
+- The CPU time of a whole valid run, with its clients, was 2,162 and 2,688 s for 0.4.0, and 2,285 to 3,034 s for 2580f30.
+
+## With 400 stalled watchers, at 5378fb6
+
+The same method, with `--stalled-watchers 400`. Both servers ran under the `levee-bench` of 5378fb6, because that of 0.4.0 lacks the flag. The steal was at most 0.5 cores.
+Every run was valid and had no failed write. In each, all 400 watchers were evicted, and resumed after the named revision without a gap.
+
+| Run | Commit | Storm, s | Lists only, s | Write p99 before and in the storm, ms | Watch lag p99, ms | Memory, MiB | Seed |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 1 | 8d1d636 | 55.5 | 51.2 | 18, 72 | 116 | 1,531 | 17747977621525062557 |
+| 2 | 5378fb6 | 51.7 | 48.1 | 113, 54 | 104 | 1,508 | 14665044369373780621 |
+| 3 | 8d1d636 | 53.7 | 50.0 | 42, 66 | 111 | 1,536 | 5017880338116921551 |
+| 4 | 5378fb6 | 52.7 | 49.1 | 155, 56 | 102 | 1,521 | 4351232743878082472 |
+| 5 | 8d1d636 | 53.2 | 49.3 | 34, 78 | 117 | 1,529 | 16695590611191528697 |
+| 6 | 5378fb6 | 53.4 | 49.3 | 35, 51 | 104 | 1,533 | 3521284993623285622 |
+
+On this quiet host the fixes cost nothing in the storm: the medians are 53.7 and 52.7 s. In the 20 s after the load, two of three runs of 5378fb6 had a write p99 above 100 ms, and no run of 0.4.0. That was not diagnosed.
