@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 // compactOtherWrites moves the compaction revision past the position of every idle watch.
@@ -113,16 +112,13 @@ func TestForbiddenWatchOfPythonEndsItsStream(t *testing.T) {
 	}
 }
 
-// etcd sends the same refusal, on which other programs with grpc-python can depend.
 func TestDeniedNewWatchOfPythonEndsItsStream(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "python3-etcd3 drops this refusal", func(t *testing.T) {
-		c := startCluster(t, 1)
-		stream := c.createRawWatches(c.authenticateUser(c.members[0], "alice"), c.dialAsLibrary("grpc-python/1.51.1"))
-		require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("/other")}}}))
-		response, err := stream.Recv()
-		require.Equal(t, codes.PermissionDenied, status.Code(err), "python3-etcd3 drops this refusal: %v", response)
-	})
+	c := startCluster(t, 1)
+	stream := c.createRawWatches(c.authenticateUser(c.members[0], "alice"), c.dialAsLibrary("grpc-python/1.51.1"))
+	require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("/other")}}}))
+	response, err := stream.Recv()
+	require.Equal(t, codes.PermissionDenied, status.Code(err), "python3-etcd3 drops this refusal: %v", response)
 }
 
 func TestIdleWatchesOfClientV3OutliveAuthChangesAfterACompaction(t *testing.T) {

@@ -70,6 +70,9 @@ func (s *Stream) createAuthorizedWatcher(c *command) *pb.WatchResponse {
 		denial = s.authorizer.ReauthorizeWatch(c.keyRange)
 	}
 	if denial != "" && !s.mayDropDenial(c.watcher.isProxy) {
+		if s.dropsRefusals {
+			s.End(errPermissionsChanged)
+		}
 		c.release()
 		return s.newRefusal(denial)
 	}

@@ -39,8 +39,9 @@ func (s *Server) handleWatch(stream Stream) error {
 	// output never gets a permit, so it checks only the phase.
 	guarded, output := s.newGuardedStream(stream), s.newGuardedStream(stream)
 	output.phase = s.newPhaseGuard(pb.Watch_Watch_FullMethodName, stream)
-	role := getFollowRole(stream)
-	client := watch.Client{Kind: getWatchClientKind(stream), Authorizer: &watchAuthorizer{stream: guarded}, IsBackup: role == changes.ArchivedRole || role == changes.SourceRole}
+	role, userAgent := getFollowRole(stream), strings.Join(stream.GetMetadata("user-agent"), " ")
+	authorizer := &watchAuthorizer{stream: guarded, dropsRefusals: watch.MayDropRefusals(userAgent)}
+	client := watch.Client{Kind: getWatchClientKind(stream), Authorizer: authorizer, IsBackup: role == changes.ArchivedRole || role == changes.SourceRole}
 	watchStream, err := s.WatchHub.OpenStream(watchTransport{output, guarded}, client, func() watch.Identity {
 		clusterID, memberID, term := s.Node.GetHeader()
 		return watch.Identity{ClusterID: clusterID, MemberID: uint64(memberID), Term: term}
@@ -48,7 +49,7 @@ func (s *Server) handleWatch(stream Stream) error {
 	if err != nil {
 		return convertWatchError(err)
 	}
-	watchStream.SetUserAgent(strings.Join(stream.GetMetadata("user-agent"), " "))
+	watchStream.SetUserAgent(userAgent)
 	watchStream.SetReadBarrier(s.Node.WaitLinearizable)
 	watchStream.SetWatcherLimit(tenantWatchers{guarded})
 	lifetime, getError := s.getWatchLifetime(stream)

@@ -16,6 +16,8 @@ import (
 // watchAuthorizer implements watch.Authorizer. Its stream's first permit never changes.
 type watchAuthorizer struct {
 	stream *guardedStream
+	// dropsRefusals makes the denial of a new watch end the stream.
+	dropsRefusals bool
 	// checkedRevision is the auth revision at which TakeRevocation last found a revocation. stream.mutex protects it.
 	checkedRevision uint64
 }
@@ -27,6 +29,9 @@ func (a *watchAuthorizer) AuthorizeWatch(keys mvcc.KeyRange) (refusalReason stri
 	case err == nil:
 		return "", nil
 	case isDenial && denial.Code() != codes.Unavailable:
+		if a.dropsRefusals {
+			return "", err
+		}
 		return denial.String(), nil
 	}
 	return "", fmt.Errorf("%w: %w", watch.ErrAborted, err)
