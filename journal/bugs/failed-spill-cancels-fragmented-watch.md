@@ -6,8 +6,9 @@
 
 **Cause.** The copy in memory held only the current message, but ended the pin that the later fragments needed.
 
-**Fix.** Only the last message of a revision is copied. Otherwise the member keeps its pin, as 0.4.0 does.
+**Fix.** The member copies every remaining fragment, each as one piece. If they do not all fit, it discards the copy and keeps its pin, as 0.4.0 does.
+At first it copied only a revision's last message, so such a watch delayed reclamation by up to 10 minutes.
 
-**Cost, and open.** Such a watch delays reclamation by up to 10 minutes again. A copy of all remaining fragments would avoid that, and was not attempted.
+**Cost.** The memory of the remaining fragments, within the same share of `watch_send`.
 
-**Tests.** `TestCompactionAfterAFailedSpillCancelsNoWatchBetweenFragments`, `TestFragmentsFollowAFailedSpill`. `TestPausedFragmentedWatchWithoutASpillDelaysNoReclamation` is expected to fail.
+**Tests.** `TestCompactionAfterAFailedSpillCancelsNoWatchBetweenFragments`, `TestFragmentsFollowAFailedSpill`, `TestPausedFragmentedWatchWithoutASpillDelaysNoReclamation`, `TestStreamThatEndsReleasesItsCopiedFragments`.

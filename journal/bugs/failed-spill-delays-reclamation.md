@@ -10,7 +10,8 @@
 
 **Cost.** Up to a fifth of what `watch_send` can hold, which the stall rule reclaims if others need it.
 
-**Open.** A fragment that another one follows [is not copied](failed-spill-cancels-fragmented-watch.md). A message that fits neither disk nor memory can only be kept in the store or abandoned with its stream. Idle watches [usually outlive the latter](idle-range-watch-resumes-as-compacted.md).
+**Open.** No fix is possible for a message that fits neither disk nor memory. Its length was sent, and gRPC can end a begun message only with its stream. Its bytes are only in the store, so the member either keeps that
+from reclamation and from a snapshot, or ends the stream. It keeps it from reclamation for 10 minutes, and ends the stream for a snapshot, without which it would stop serving. Idle watches [usually outlive the latter](idle-range-watch-resumes-as-compacted.md).
 
 **Tests.** `TestPausedClientWithoutASpillDelaysNoReclamation`, `TestSnapshotAfterAFailedSpillEndsNoStream`.
 `TestPausedClientWithoutDiskOrMemoryDelaysNoReclamation` and `TestSnapshotWithoutDiskOrMemoryEndsNoStream` are expected to fail.

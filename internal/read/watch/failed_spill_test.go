@@ -86,9 +86,9 @@ func TestSnapshotWithoutDiskOrMemoryEndsNoStream(t *testing.T) {
 }
 
 // pauseFragmentedWatchWithoutASpill is pauseClientWithoutASpill for the first of three fragments. It returns the revision of a later compaction.
-func pauseFragmentedWatchWithoutASpill(t *testing.T) (*fixture, *historyChecker, mvcc.Revision) {
+func pauseFragmentedWatchWithoutASpill(t *testing.T, sendPoolBytes int64) (*fixture, *historyChecker, mvcc.Revision) {
 	var hasFailed atomic.Bool
-	f := newFixture(t, Options{Cache: budget.NewFixedCache(1 << 20), FragmentSizeBytes: 1 << 20, MonitorInterval: 5 * time.Millisecond, CreateSpillFile: func() (vfs.File, error) {
+	f := newFixture(t, Options{Cache: budget.NewFixedCache(1 << 20), SendPool: budget.NewPool("send", sendPoolBytes), FragmentSizeBytes: 1 << 20, MonitorInterval: 5 * time.Millisecond, CreateSpillFile: func() (vfs.File, error) {
 		hasFailed.Store(true)
 		return nil, syscall.ENOSPC
 	}})
@@ -111,22 +111,34 @@ func waitForReclamation(f *fixture, revision mvcc.Revision, timeout time.Duratio
 	return f.Store.WaitForReclamation(ctx, revision)
 }
 
-func TestCompactionAfterAFailedSpillCancelsNoWatchBetweenFragments(t *testing.T) {
-	t.Parallel()
-	f, c, revision := pauseFragmentedWatchWithoutASpill(t)
-	_ = waitForReclamation(f, revision, time.Second) // This succeeds only if the pin was released.
+func requireCompleteRevision(t *testing.T, c *historyChecker) {
 	var eventCount int
 	c.observe = func(response *pb.WatchResponse) { eventCount += len(response.Events) }
 	require.NoError(t, c.receiveAll())
 	require.GreaterOrEqual(t, eventCount, 3, "the begun revision is incomplete")
 }
 
+func TestCompactionAfterAFailedSpillCancelsNoWatchBetweenFragments(t *testing.T) {
+	t.Parallel()
+	// This pool can hold a copy of the first fragment, but not of all.
+	f, c, revision := pauseFragmentedWatchWithoutASpill(t, 8<<20)
+	_ = waitForReclamation(f, revision, time.Second) // This succeeds only if the pin was released.
+	requireCompleteRevision(t, c)
+}
+
 func TestPausedFragmentedWatchWithoutASpillDelaysNoReclamation(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "the paused client delays the reclamation", func(t *testing.T) {
-		f, _, revision := pauseFragmentedWatchWithoutASpill(t)
-		require.NoError(t, waitForReclamation(f, revision, 2*time.Second), "the paused client delays the reclamation")
-	})
+	f, c, revision := pauseFragmentedWatchWithoutASpill(t, largeSendPoolBytes)
+	require.NoError(t, waitForReclamation(f, revision, testTimeout), "the paused client delays the reclamation")
+	requireCompleteRevision(t, c)
+}
+
+// The fixture's cleanup requires an empty send pool.
+func TestStreamThatEndsReleasesItsCopiedFragments(t *testing.T) {
+	t.Parallel()
+	f, _, revision := pauseFragmentedWatchWithoutASpill(t, largeSendPoolBytes)
+	require.NoError(t, waitForReclamation(f, revision, testTimeout))
+	require.Greater(t, f.hub.options.SendPool.GetUsedBytes(), int64(2*900<<10))
 }
 
 func TestFragmentsFollowAFailedSpill(t *testing.T) {

@@ -28,8 +28,10 @@ type spill struct {
 	// A client decodes only complete messages, so comparing them before a message's last piece is early enough.
 	checksums    []uint32
 	readChecksum uint32
-	// nextPiece is not yet written. It was read from file, or else is the result of copyMessageToMemory.
+	// nextPiece is not yet written. It was read from file, or else is from copyRevisionToMemory.
 	nextPiece *piece
+	// copiedFragments has the later messages of copyRevisionToMemory. The events of each follow maxPrefixBytes of unused space.
+	copiedFragments []*piece
 }
 
 // startSpill copies the rest of the large revision, and leaves the sender's position unchanged.
@@ -46,8 +48,9 @@ func (s *Stream) startSpill() {
 		if ctx.Err() != nil || errors.Is(err, mvcc.ErrCompacted) {
 			return
 		}
-		if started.nextPiece = s.copyMessageToMemory(ctx, prefix, position); started.nextPiece == nil {
-			s.hub.options.Logger.Warn("cannot copy a partly sent revision to disk or memory; reclamation waits until the watch client has read it", "revision", position.next.Revision, "error", err)
+		if copyErr := s.copyRevisionToMemory(ctx, started, prefix, position); copyErr != nil {
+			s.hub.releaseSpill(started)
+			s.hub.options.Logger.Warn("cannot copy a partly sent revision to disk or memory; reclamation waits until the watch client has read it", "revision", position.next.Revision, "error", errors.Join(err, copyErr))
 		}
 	})
 }
@@ -185,8 +188,11 @@ func (h *Hub) releaseSpill(released *spill) {
 	if released.nextPiece != nil {
 		released.nextPiece.discard()
 	}
+	for _, fragment := range released.copiedFragments {
+		fragment.discard()
+	}
 	if released.file != nil {
 		h.spillFiles.releaseFile(released.file)
 	}
-	released.nextPiece, released.file = nil, nil
+	released.nextPiece, released.copiedFragments, released.file = nil, nil, nil
 }
