@@ -1,6 +1,7 @@
 package auth_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,10 +9,12 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/server/election/v3electionpb"
 	"levee.example/levee/internal/server/election/v3lockpb"
+	"levee.example/levee/internal/server/member/membertest"
 )
 
 func TestLockThatLosesItsAuthorizationDeletesItsKey(t *testing.T) {
@@ -65,4 +68,42 @@ func TestObserveOutlivesItsToken(t *testing.T) {
 	response, err := observer.Recv()
 	require.NoError(t, err)
 	require.Equal(t, "second", string(response.Kv.Value))
+}
+
+func TestWaitingLockOutlivesAnUnrelatedRevocationAndLeavesNoKeyAtAuthEnable(t *testing.T) {
+	t.Parallel()
+	c := addUsers(t, membertest.StartCluster(t, 1, "--bcrypt-cost=4"))
+	locks := v3lockpb.NewLockClient(c.dialMember(c.members[0]))
+	startWaitingLock := func(ctx context.Context) <-chan error {
+		holder, err := c.root.Put(c.ctx, "/a/lock/holder", "")
+		require.NoError(t, err)
+		result := make(chan error, 1)
+		go func() {
+			_, err := locks.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("/a/lock")})
+			result <- err
+		}()
+		require.NotEmpty(t, (<-c.root.Watch(c.ctx, "/a/lock/", clientv3.WithPrefix(), clientv3.WithRev(holder.Header.Revision+1))).Events)
+		return result
+	}
+	result := startWaitingLock(c.ctx)
+	c.requireSuccess(c.root.AuthEnable(c.ctx))
+	require.Error(t, <-result)
+	queue, err := c.root.Get(c.ctx, "/a/lock/", clientv3.WithPrefix())
+	require.NoError(t, err)
+	require.Len(t, queue.Kvs, 1)
+
+	result = startWaitingLock(c.authenticateUser(c.members[0], "alice"))
+	c.revokePrefix("/b/")
+	c.requireSuccess(c.root.Delete(c.ctx, "/a/lock/holder"))
+	require.NoError(t, <-result)
+}
+
+func TestMutexOfAUserTakesOverTheKeyOfItsLease(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	session, err := concurrency.NewSession(c.newClient(c.members[0], "alice"), concurrency.WithContext(c.ctx))
+	require.NoError(t, err)
+	for range 2 {
+		require.NoError(t, concurrency.NewMutex(session, "/a/lock").Lock(c.ctx))
+	}
 }

@@ -48,10 +48,10 @@ func TestCompactedWatchDoesNotSilenceItsRangeBehindAProxy(t *testing.T) {
 	})
 }
 
-// At its next event, the proxy joins the established watch to the one whose cancellation is pending.
+// At its next event, the proxy joins the established watch to the one whose cancellation is pending, or was just sent.
 func TestCompactedWatchEndsNoOtherWatchOfItsRangeBehindAProxy(t *testing.T) {
 	t.Parallel()
-	expectedfailure.RunIntermittent(t, "the established watch has ended: .*compacted", func(t *testing.T) {
+	expectedfailure.RunIntermittent(t, "the established watch (has ended: .*compacted|is silent)", func(t *testing.T) {
 		members := membertest.StartCluster(t, 1)
 		_, client := startProxy(t, members)
 		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
@@ -71,7 +71,7 @@ func TestCompactedWatchEndsNoOtherWatchOfItsRangeBehindAProxy(t *testing.T) {
 				case response, isOpen := <-established:
 					require.True(t, isOpen && response.Err() == nil, "the established watch has ended: %v", response.Err())
 				case <-time.After(3 * time.Second):
-					t.Skip("the established watch is silent, which TestCompactedWatchDoesNotSilenceItsRangeBehindAProxy covers")
+					require.FailNow(t, "the established watch is silent")
 				}
 			}
 		}

@@ -194,3 +194,23 @@ func TestOnlyTheTxnOfTheConcurrencyPackageRewritesItsKey(t *testing.T) {
 		require.EqualValues(t, leaseID, keyValue.Lease)
 	}
 }
+
+func TestCallsOfAMemberThatStopsLeaveNoKey(t *testing.T) {
+	t.Parallel()
+	const waiterCount = 20
+	members := membertest.StartCluster(t, 3)
+	for index, stopped := range members {
+		c, observer := newClient(t, stopped), newClient(t, members[(index+1)%len(members)])
+		w := &waitingLock{client: observer, members: members[index:], holderID: c.grantLease()}
+		require.NoError(t, <-c.startLock(c.ctx, w.holderID))
+		for range waiterCount {
+			c.startLock(c.ctx, c.grantLease())
+		}
+		w.waitForWatchers(waiterCount)
+		stopped.Stop()
+		w.waitForCleanup(time.Minute)
+		require.NoError(t, observer.releaseLock(w.holderID))
+		stopped.Start()
+		stopped.WaitUntilReady()
+	}
+}
