@@ -9,6 +9,10 @@
 - **Rejected.** Delaying the cancellation by 100 ms, as etcd does. That makes the silence rarer on a busy key only because the other watches then join in time to be cancelled as compacted, falsely.
 - **Rejected.** The high header only while the stream has no other watch of the range. By the proxy's source, nothing then joins or moves the ended watch. But the proxy forwards that header, and a client that
   resumes after the highest header that it has seen would silently miss every later event. The header is the only field of the response that the proxy's merging reads.
-- **Open.** Only the proxy can fix it. `TestCompactedWatchDoesNotSilenceItsRangeBehindAProxy` shows it.
+- **Rejected.** Cancelling at once, and withholding the other watch's events until the proxy has dropped the ended one. The member cannot see that moment, and a watch that the proxy adds meanwhile
+  joins the ended one without a request. That replaces a false error by silence.
+- **Open.** Only the proxy can fix it. In its `coalesce`, of any two started watches of a range, the one that is not behind moves to the other at its next response. So every header either moves the running
+  watch to the ended one, or gives later events to a client whose watch has ended. clientv3 inside the proxy stops reading a watch at any response that the proxy's client would take for an error.
+  `TestCompactedWatchDoesNotSilenceItsRangeBehindAProxy` shows it.
 - **Later.** A delayed cancellation removed Levee's part. [watch-eviction.md](../watch-eviction.md) has the counts.
   On a busy key, the other watches now end as compacted, as with etcd: `TestCompactedWatchEndsNoOtherWatchOfItsRangeBehindAProxy` is expected to fail. An earlier cancellation brings the silence back.
