@@ -34,6 +34,8 @@ const (
 	// These separate a command from one cluster.
 	sourcePartitionFault faultKind = "partition-from-source"
 	targetPartitionFault faultKind = "partition-from-target"
+	// resetFault closes every connection through a proxy, after no silence.
+	resetFault faultKind = "reset"
 )
 
 // faultSubject is a command or a cluster. followerSubject is `levee migrate`.
@@ -83,7 +85,8 @@ type testbed struct {
 
 var commandNodes = map[faultSubject]int{cutoverSubject: cutoverNode, followerSubject: followerNode}
 
-func startTestbed(t *testing.T, sourceCommand, targetCommand []string) *testbed {
+// startTestbed omits the proxies of the source's peer ports if hasDirectPeers. Only then can a cutover prove the exit of etcd.
+func startTestbed(t *testing.T, sourceCommand, targetCommand []string, hasDirectPeers bool) *testbed {
 	b := &testbed{t: t, commands: map[faultSubject]*process{}}
 	b.network = peerproxy.NewNetwork(func(node int) int { return int(b.processIDs[node].Load()) })
 	t.Cleanup(b.network.Close)
@@ -91,7 +94,7 @@ func startTestbed(t *testing.T, sourceCommand, targetCommand []string) *testbed 
 		// The network forwards only the connections of its nodes. Nothing dials this one.
 		require.NoError(t, getError(b.network.AddMember(node, "")))
 	}
-	b.source, b.target = b.startCluster(sourceCommand, firstSourceNode), b.startCluster(targetCommand, firstTargetNode)
+	b.source, b.target = b.startCluster(sourceCommand, firstSourceNode, hasDirectPeers), b.startCluster(targetCommand, firstTargetNode, false)
 	for _, c := range []*proxiedCluster{b.source, b.target} {
 		ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
 		defer cancel()
@@ -100,7 +103,7 @@ func startTestbed(t *testing.T, sourceCommand, targetCommand []string) *testbed 
 	return b
 }
 
-func (b *testbed) startCluster(command []string, firstNode int) *proxiedCluster {
+func (b *testbed) startCluster(command []string, firstNode int, hasDirectPeers bool) *proxiedCluster {
 	c := &proxiedCluster{}
 	addProxy := func(url string) string {
 		c.nodes = append(c.nodes, firstNode+len(c.nodes))
@@ -112,7 +115,9 @@ func (b *testbed) startCluster(command []string, firstNode int) *proxiedCluster 
 	c.Cluster, err = localcluster.New(localcluster.Options{
 		Command: command, MemberCount: faultMemberCount, DataDirectory: b.t.TempDir(),
 		ConfigureMember: func(m *localcluster.Member) error {
-			m.AdvertisePeerURL = addProxy(m.ListenPeerURL)
+			if m.AdvertisePeerURL = addProxy(m.ListenPeerURL); hasDirectPeers {
+				m.AdvertisePeerURL = m.ListenPeerURL
+			}
 			c.proxiedEndpoints = append(c.proxiedEndpoints, addProxy(m.ClientURL))
 			m.ExtraArguments = []string{"--advertise-client-urls=" + c.proxiedEndpoints[m.Index]}
 			return nil
@@ -206,6 +211,8 @@ func (b *testbed) injectCommandFault(command *process, node int, kind faultKind)
 		b.network.Partition([]int{node}, b.source.nodes)
 	case targetPartitionFault:
 		b.network.Partition([]int{node}, b.target.nodes)
+	case resetFault:
+		b.network.ResetConnections()
 	}
 }
 

@@ -78,6 +78,8 @@ type faultCase struct {
 	remedy stoppingRemedy
 	// With hasShortTimeouts, the cutover gives up during the fault.
 	hasShortTimeouts, stopsGracefully, resetsConnections bool
+	// hasDirectPeers is the argument of startTestbed.
+	hasDirectPeers bool
 }
 
 func (c faultCase) getName() string {
@@ -89,7 +91,7 @@ func listFaults(steppingCommand faultSubject) (faults []fault) {
 	for _, subject := range slices.Compact([]faultSubject{steppingCommand, followerSubject, sourceSubject, targetSubject}) {
 		kinds := []faultKind{killFault, pauseFault, partitionFault}
 		if subject == steppingCommand {
-			kinds = []faultKind{killFault, pauseFault, sourcePartitionFault, targetPartitionFault}
+			kinds = []faultKind{killFault, pauseFault, sourcePartitionFault, targetPartitionFault, resetFault}
 		}
 		for _, kind := range kinds {
 			faults = append(faults, fault{subject, kind})
@@ -109,6 +111,9 @@ func listFaultCases(sourceProgram string, seed uint64) (cases []faultCase) {
 			c.scope = []faultScope{leaderScope, firstMemberScope, allMembersScope}[(hash.Sum64()%3+seed)%3]
 			c.remedy = []stoppingRemedy{promoteRemedy, abortRemedy, repeatRemedy}[random.IntN(3)]
 			c.hasShortTimeouts, c.stopsGracefully, c.resetsConnections = random.IntN(2) == 0, random.IntN(3) == 0, random.IntN(2) == 0
+			// SIGKILL closes every connection by itself, and a partition of the source needs the proxies of its peers.
+			c.stopsGracefully = c.stopsGracefully || c.kind == resetFault
+			c.hasDirectPeers = random.IntN(3) > 0 && c.fault != (fault{sourceSubject, partitionFault})
 			cases = append(cases, c)
 		}
 	}
@@ -154,7 +159,7 @@ func (c faultCase) runMigration(t *testing.T, binary string) {
 	if c.sourceProgram == leveeSource {
 		sourceCommand = leveeCommand
 	}
-	o := &operator{testbed: startTestbed(t, sourceCommand, leveeCommand), stopSignal: syscall.SIGKILL}
+	o := &operator{testbed: startTestbed(t, sourceCommand, leveeCommand, c.hasDirectPeers), stopSignal: syscall.SIGKILL}
 	o.needsStopCommand = c.sourceProgram != leveeSource || c.step.line == stopStartedLine || c.step.line == stopFinishedLine
 	o.migrator = newMigrator(t, binary, o.source.proxiedEndpoints, o.target.proxiedEndpoints)
 	require.True(t, o.waitForLine(o.startFollower(), "following the source"))

@@ -168,7 +168,7 @@ func (o *operator) completeMigration(remedy stoppingRemedy) {
 		if phase != changes.Stopping || remedy == abortRemedy {
 			o.waitForWrites()
 		}
-		o.startCutover()
+		o.startCutover("--stop-timeout=15s")
 		o.waitForCutover()
 	}
 }

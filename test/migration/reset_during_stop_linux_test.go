@@ -1,6 +1,8 @@
 package migration
 
 import (
+	"net"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -9,14 +11,13 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/transfer/changes"
 )
 
 // runResetDuringGracefulStop closes the cutover's connections to an etcd that has got SIGTERM, after a partition of partitionDuration.
-func runResetDuringGracefulStop(t *testing.T, partitionDuration time.Duration) {
+func runResetDuringGracefulStop(t *testing.T, partitionDuration time.Duration, hasDirectPeers bool) {
 	binary := membertest.BuildBinary(t)
-	o := &operator{testbed: startTestbed(t, []string{"etcd"}, []string{binary, "serve", "--memory-budget=256MiB", "--log-segment-size=4MiB"}), needsStopCommand: true, stopSignal: syscall.SIGTERM}
+	o := &operator{testbed: startTestbed(t, []string{"etcd"}, []string{binary, "serve", "--memory-budget=256MiB", "--log-segment-size=4MiB"}, hasDirectPeers), needsStopCommand: true, stopSignal: syscall.SIGTERM}
 	o.migrator = newMigrator(t, binary, o.source.proxiedEndpoints, o.target.proxiedEndpoints)
 	renewals, err := pb.NewLeaseClient(o.source.client.ActiveConnection()).LeaseKeepAlive(t.Context())
 	require.NoError(t, err)
@@ -24,6 +25,13 @@ func runResetDuringGracefulStop(t *testing.T, partitionDuration time.Duration) {
 	o.injectFault(fault{cutoverSubject, sourcePartitionFault}, "")
 	time.Sleep(partitionDuration)
 	o.serveStopRequest()
+	// The reset must follow the end of every client listener, or the cutover opens new streams.
+	for _, endpoint := range o.source.GetEndpoints() {
+		o.waitUntil("a refused connection", func() bool {
+			socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(endpoint, "http://"))
+			return err != nil || socket.Close() != nil
+		})
+	}
 	o.endFault(true)
 	o.waitForCutover()
 	if readPhase(t, o.target.GetEndpoints()) == changes.Promoted {
@@ -35,11 +43,16 @@ func runResetDuringGracefulStop(t *testing.T, partitionDuration time.Duration) {
 func TestPartitionDuringAGracefulStopIsNoProofOfTheStop(t *testing.T) {
 	t.Parallel()
 	requireEtcd(t)
-	runResetDuringGracefulStop(t, 3*time.Second)
+	runResetDuringGracefulStop(t, 3*time.Second, false)
 }
 
 func TestResetDuringAGracefulStopIsNoProofOfTheStop(t *testing.T) {
 	t.Parallel()
 	requireEtcd(t)
-	expectedfailure.RunIntermittent(t, "etcd answers a renewal beside the target", func(t *testing.T) { runResetDuringGracefulStop(t, 0) })
+	for name, hasDirectPeers := range map[string]bool{"direct_peers": true, "proxied_peers": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runResetDuringGracefulStop(t, 0, hasDirectPeers)
+		})
+	}
 }

@@ -79,6 +79,36 @@ func TestTargetServesOnlyAfterAStoppingEtcdHasClosedItsStreams(t *testing.T) {
 	require.Eventually(t, func() bool { return renewLease() != nil }, 3*time.Second, pollInterval)
 }
 
+func TestTargetServesOnlyAfterEtcdHasDrainedItsOtherListener(t *testing.T) {
+	t.Parallel()
+	// etcd drains its listeners in a random order.
+	otherURLs := []string{membertest.New(t, "second").ClientURL, membertest.New(t, "third").ClientURL}
+	m := startEtcdMigration(t)
+	etcd := m.source.processes[0]
+	etcd.kill()
+	m.source.processes[0] = startProcess(t, append(etcd.command.Args, "--listen-client-urls", strings.Join(append(otherURLs, m.source.endpoints[0]), ","))...)
+	m.source.members[0].WaitUntilReady()
+	var streams []pb.Lease_LeaseKeepAliveClient
+	for _, url := range otherURLs {
+		stream, err := pb.NewLeaseClient(newClient(t, clientv3.Config{Endpoints: []string{url}}).ActiveConnection()).LeaseKeepAlive(t.Context(), grpc.WaitForReady(true))
+		require.NoError(t, err)
+		streams = append(streams, stream)
+	}
+	require.NoError(t, m.startCommand("cutover", "--stop-source-command", m.getSignalCommand("TERM")).waitForExit())
+	for _, stream := range streams {
+		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}) // Recv reports a failed stream.
+		require.Error(t, getError(stream.Recv()), "etcd answers a renewal beside the target")
+	}
+}
+
+func TestCutoverDoesNotWaitForAnEtcdWhoseExitIsProven(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	cutover := m.startCommand("cutover", "--stop-timeout=1h", "--stop-source-command", m.getSignalCommand("KILL"))
+	require.Eventually(t, cutover.hasExited, waitTimeout, pollInterval)
+	require.NoError(t, cutover.waitForExit())
+}
+
 func TestPausedEtcdDoesNotCountAsStopped(t *testing.T) {
 	t.Parallel()
 	m := startEtcdMigration(t)

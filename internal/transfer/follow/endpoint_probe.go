@@ -2,9 +2,11 @@ package follow
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"syscall"
 	"time"
@@ -13,18 +15,51 @@ import (
 // refusalTimeout limits one test of whether an endpoint refuses connections.
 const refusalTimeout = 2 * time.Second
 
-// isRefusingConnections reports whether endpoint refuses a connection, or closes it at once as a proxy without a backend does.
-// With acceptsUnreachable, any failure to connect counts, because the address and the name of a container end with its process.
-func isRefusingConnections(ctx context.Context, endpoint string, acceptsUnreachable bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, refusalTimeout)
-	defer cancel()
+func dialEndpoint(ctx context.Context, endpoint string) (net.Conn, error) {
 	network, address := "tcp", endpoint
 	if scheme, remainder, hasScheme := strings.Cut(endpoint, "://"); strings.HasPrefix(scheme, "unix") && hasScheme {
 		network, address = "unix", remainder
 	} else if hasScheme {
 		address = strings.TrimSuffix(remainder, "/")
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, network, address)
+	return (&net.Dialer{Timeout: refusalTimeout}).DialContext(ctx, network, address)
+}
+
+// readHTTP returns the result of read for the response to a GET of path at endpoint, within refusalTimeout. It follows no redirect.
+func readHTTP[Result any](ctx context.Context, endpoint, path string, config *tls.Config, read func(*http.Response) (Result, error)) (result Result, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, refusalTimeout)
+	defer cancel()
+	scheme, host, hasScheme := strings.Cut(strings.TrimSuffix(endpoint, "/"), "://")
+	if !hasScheme {
+		scheme, host = "", scheme
+	} else if strings.HasPrefix(scheme, "unix") {
+		host = "localhost"
+	}
+	url := "http://" + host + path
+	if strings.HasSuffix(scheme, "s") || !hasScheme && config != nil {
+		url = "https://" + host + path
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return result, err
+	}
+	response, err := (&http.Transport{
+		TLSClientConfig: config.Clone(), DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return dialEndpoint(ctx, endpoint) },
+	}).RoundTrip(request)
+	if err != nil {
+		return result, err
+	}
+	result, err = read(response)
+	return result, errors.Join(err, response.Body.Close())
+}
+
+// isRefusingConnections reports whether endpoint refuses a connection, or closes it at once as a proxy without a backend does.
+// With acceptsUnreachable, any failure to connect counts, because the address and the name of a container end with its process.
+func isRefusingConnections(ctx context.Context, endpoint string, acceptsUnreachable bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, refusalTimeout)
+	defer cancel()
+	socket, err := dialEndpoint(ctx, endpoint)
 	if err == nil {
 		context.AfterFunc(ctx, func() { _ = socket.Close() }) // Nothing was written.
 		_, err = socket.Read(make([]byte, 1))

@@ -22,6 +22,7 @@ import (
 // memberMonitor proves that the members of an etcd cluster have stopped. It keeps a watch open on each endpoint, because a stopping
 // etcd refuses new calls for seconds while it serves its streams. A member has stopped once no such watch is open, and an endpoint
 // at which the member has answered refuses connections, or has closed its stream during the stop and can no longer be reached.
+// It can then still serve other clients, which waitUntilExited excludes.
 type memberMonitor struct {
 	source  *source
 	members []*pb.Member
@@ -38,6 +39,8 @@ type memberMonitor struct {
 	mutex sync.Mutex
 	// endpoints has the indexes of source.clients.
 	endpoints []endpointState
+	// The mutex protects only the elements of peerListeners.
+	peerListeners []*peerListener
 }
 
 type endpointState struct {
@@ -70,6 +73,7 @@ func startMemberMonitor(ctx context.Context, s *source, members []*pb.Member) (*
 		m.stopMonitoring()
 		return nil, err
 	}
+	m.startPeerMonitors(monitorContext)
 	return m, nil
 }
 
@@ -81,15 +85,17 @@ func (m *memberMonitor) stopMonitoring() {
 // waitUntilStopped may be called once.
 func (m *memberMonitor) waitUntilStopped(ctx context.Context, timeout time.Duration) error {
 	close(m.stopRequested)
-	return m.waitUntil(ctx, timeout, func() error {
-		if index := slices.IndexFunc(m.endpoints, func(state endpointState) bool { return state.isOpen }); index >= 0 {
-			return fmt.Errorf("the source still answers at %s, or keeps its connection open, %s after --stop-source-command", m.source.Endpoints[index], timeout)
-		}
-		if member := m.findMemberWithoutLocked(func(state endpointState) bool { return state.isRefusing }); member != nil {
-			return fmt.Errorf("the source's member %s does not refuse connections %s after --stop-source-command", member.Name, timeout)
-		}
-		return nil
-	})
+	return m.waitUntil(ctx, timeout, func() error { return m.checkStoppedLocked(timeout) })
+}
+
+func (m *memberMonitor) checkStoppedLocked(timeout time.Duration) error {
+	if index := slices.IndexFunc(m.endpoints, func(state endpointState) bool { return state.isOpen }); index >= 0 {
+		return fmt.Errorf("the source still answers at %s, or keeps its connection open, %s after --stop-source-command", m.source.Endpoints[index], timeout)
+	}
+	if member := m.findMemberWithoutLocked(func(state endpointState) bool { return state.isRefusing }); member != nil {
+		return fmt.Errorf("the source's member %s does not refuse connections %s after --stop-source-command", member.Name, timeout)
+	}
+	return nil
 }
 
 // findMemberWithoutLocked returns a member that has no endpoint for which isMatch, or nil.

@@ -20,9 +20,6 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// minDrainDuration exceeds the 7 s for which etcd serves its streams after SIGTERM, with the default election timeout.
-const minDrainDuration = 10 * time.Second
-
 var (
 	// ErrStopCommandRequired reports a cutover from etcd without CutoverOptions.StopSource.
 	ErrStopCommandRequired = errors.New("a cutover from etcd needs --stop-source-command, because a fenced etcd answers stale reads and renews leases")
@@ -75,13 +72,12 @@ func (s frozenState) checkSource(ctx context.Context) error {
 	return err
 }
 
-// stopSource runs options.StopSource, and waits until monitor, which is nil for a Levee source, has seen every member stop.
+// stopSource runs options.StopSource, and waits until monitor, which is nil for a Levee source, has seen every member exit.
 // It returns errSourceChanged as soon as the source differs from expected.
 func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expected frozenState, monitor *memberMonitor, reserved *reservedChecks) error {
 	m.reporter.reportStepf("stopping the source")
 	var checker sync.WaitGroup
 	defer checker.Wait()
-	commandContext := ctx
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// The goroutines of checker change these until they have returned.
@@ -107,6 +103,9 @@ func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expe
 	} else if err == nil {
 		err = monitor.waitUntilStopped(ctx, options.StopTimeout)
 	}
+	if err == nil {
+		err = monitor.waitUntilExited(ctx, options.StopTimeout, m.reporter)
+	}
 	err = cmp.Or(context.Cause(ctx), err)
 	cancel(nil)
 	checker.Wait()
@@ -119,12 +118,6 @@ func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expe
 		return errStopTokenRefused
 	case !checks.hasFinalCheck:
 		m.reporter.reportStepf("etcd answered no check after it had stopped accepting calls: repeat any change of its users or roles that was made as it stopped")
-	}
-	if lastSilenceTime.After(checks.lastCheckTime) {
-		// The network may have closed the streams. A member that refuses connections can then still serve those of its clients.
-		duration := max(options.StopTimeout, minDrainDuration)
-		m.reporter.reportStepf("waiting %s for etcd to close its clients' streams, because this command was paused or cut off from it as it stopped", duration)
-		return wait.SleepFor(commandContext, duration)
 	}
 	return nil
 }
