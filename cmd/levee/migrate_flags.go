@@ -12,6 +12,7 @@ import (
 
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/member/config"
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/follow"
 )
 
@@ -22,6 +23,7 @@ type migrationFlags struct {
 	sourceFiles                 transport.TLSInfo
 	workDirectory               string
 	memoryBudget                *config.ByteSize
+	assumedRevision             int64
 }
 
 func addMigrationFlags(command *cobra.Command) *migrationFlags {
@@ -32,6 +34,7 @@ func addMigrationFlags(command *cobra.Command) *migrationFlags {
 	flags.StringVar(&m.sourceFiles.KeyFile, "source-key", "", "As --key, for the source")
 	flags.StringVar(&m.sourceUser, "source-user", "", "NAME:PASSWORD of a user with the root role; also the default of --user (default: $LEVEE_SOURCE_USER, or --user)")
 	flags.StringVar(&m.workDirectory, "work-dir", ".", "Directory for the source's snapshot, and for the changes that arrive while it is loaded")
+	flags.Int64Var(&m.assumedRevision, "assume-source-had-revision", 0, "Reload a target at this revision although etcd has compacted it and cannot prove that it has not gone back. The refusal names the value")
 	return m
 }
 
@@ -70,6 +73,8 @@ func runMigration[Result any](command *cobra.Command, flags *migrationFlags, run
 		source.User, source.Password = target.User, target.Password
 	}
 	return runWithinBudget(command.Context(), *flags.memoryBudget, func(plan *budget.Plan) (Result, error) {
-		return run(follow.Options{Source: source, Target: target, WorkDirectory: flags.workDirectory, Plan: plan, Output: command.ErrOrStderr()})
+		return run(follow.Options{
+			Source: source, Target: target, WorkDirectory: flags.workDirectory, Plan: plan, Output: command.ErrOrStderr(), AssumedRevision: mvcc.Revision(flags.assumedRevision),
+		})
 	})
 }

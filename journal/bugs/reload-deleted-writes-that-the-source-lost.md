@@ -1,6 +1,6 @@
 # A reload deleted the writes that a restored source had lost
 
-**Found by** the operations tester. It is fixed except for one case, in which no evidence is left.
+**Found by** the operations tester.
 
 **How it showed.** A standby refused a source that had gone back. After that source's next compaction, the restarted command reloaded, and deleted the only copy of 20 keys.
 
@@ -10,9 +10,9 @@
 If that record contradicts the source, a reload replaces no key that it cannot compare. A successful comparison of all keys renews the record, so a source that gets its own disk back is followed again.
 A reload also checks that each newer key's `create_revision` and `version` can follow the target's.
 
-**Open.** An etcd goes back while no command runs, regains its earlier difference of index and revision, and passes and compacts the target's revision with keys that could follow the target's.
-Its answers then equal those of an etcd that has deleted the lost keys. Only refusing every reload from etcd would exclude it, and then no command could be stopped across a compaction.
+An etcd can go back and leave no trace in its keys or its Raft index. Its term is no evidence either: after a return to an old disk, the next election uses a term again. It cannot go back without a restart, however.
+A reload that replaces keys therefore needs a member whose process has run since the last comparison, by the start time in its metrics, or the operator's `--assume-source-had-revision`.
 
-**Cost.** A standby that is behind the compaction of a single-member Levee source after that member's reboot needs a new target, although the disk may be current. A copy from etcd writes its record once a second.
+**Cost.** A standby that is behind the compaction of a single-member Levee source after that member's reboot needs a new target, although the disk may be current. A copy from etcd writes its record once a second. It needs the operator if all members restart and etcd compacts before the next comparison, and for each such reload with a new `--work-dir` or without `/metrics`.
 
-**Tests.** `TestReloadKeepsTheKeysThatAnOldDiskOfTheSourceLacks` and `TestReloadRefusesVersionsThatCannotFollowTheTargets` in `follow`; `TestRefusedEtcdStaysRefusedAfterItsCompaction`, `TestReloadRefusesAnEtcdWhoseRaftIndexWentBack` and `TestRefusedEtcdReloadsAgainOnceItHasItsOwnDisk` in `test/migration`. `TestReloadRefusesAnEtcdThatWentBackWithoutATrace` shows the open case.
+**Tests.** `TestReloadKeepsTheKeysThatAnOldDiskOfTheSourceLacks` and `TestReloadRefusesVersionsThatCannotFollowTheTargets` in `follow`; `TestRefusedEtcdStaysRefusedAfterItsCompaction`, `TestReloadRefusesAnEtcdWhoseRaftIndexWentBack`, `TestRefusedEtcdReloadsAgainOnceItHasItsOwnDisk`, `TestReloadRefusesAnEtcdThatWentBackWithoutATrace` and `TestReloadFromARestartedEtcdNeedsTheOperatorsAssumption` in `test/migration`.

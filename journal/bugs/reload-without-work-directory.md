@@ -6,7 +6,7 @@
 
 **Cause.** The target did not record its last complete revision, and most reloads compacted it.
 
-**Fix.** The target records that revision, and a reload compacts it only if it resumes under a NOSPACE alarm. `promote --discard-reload` deletes the keys that the reload has written, writes the replaced and deleted ones again, and compacts. It needs a flag because finishing the reload loses fewer writes.
+**Fix.** The target records that revision, and no reload compacts it. `promote --discard-reload` deletes the keys that the reload has written, writes the replaced and deleted ones again, and compacts. It needs a flag because finishing the reload loses fewer writes.
 
 **Cost.** The restored keys get a new `mod_revision`, since the store cannot remove revisions. Clients list again.
 

@@ -1,14 +1,15 @@
 package migration
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"levee.example/levee/internal/tools/expectedfailure"
 )
+
+const divergenceText = "history does not continue the copied one"
 
 // rollBackSource returns the source to the state before the key "lost", which the target has. It saves that state as a copy of the disk or as a snapshot.
 func (m etcdMigration) rollBackSource(usesSnapshot bool) {
@@ -40,10 +41,10 @@ func (m etcdMigration) advanceSourceIndex() {
 }
 
 // requireRefusalAfterCompaction gives the source the keys that it would have after a deletion of "lost".
-func (m etcdMigration) requireRefusalAfterCompaction() {
+func (m etcdMigration) requireRefusalAfterCompaction(expectedText string) {
 	require.NoError(m.t, getError(m.source.members[0].NewClient().Compact(m.t.Context(), m.putSourceKeys("other", "updated", "updated"))))
 	follower := m.startCommand()
-	require.True(m.t, follower.waitForLine("history does not continue the copied one|following the source"))
+	require.True(m.t, follower.waitForLine(expectedText+"|following the source"))
 	require.Equal(m.t, []string{"lost=new", "updated=old"}, m.readTargetKeys(), "the reload has deleted a write that the source has lost")
 	require.Error(m.t, follower.waitForExit())
 }
@@ -54,7 +55,7 @@ func TestRefusedEtcdStaysRefusedAfterItsCompaction(t *testing.T) {
 	m.rollBackSource(false)
 	require.Error(t, m.startCommand().waitForExit())
 	m.advanceSourceIndex()
-	m.requireRefusalAfterCompaction()
+	m.requireRefusalAfterCompaction(divergenceText)
 }
 
 func TestReloadRefusesAnEtcdWhoseRaftIndexWentBack(t *testing.T) {
@@ -62,17 +63,31 @@ func TestReloadRefusesAnEtcdWhoseRaftIndexWentBack(t *testing.T) {
 	m := startEtcdMigration(t)
 	m.advanceSourceIndex()
 	m.rollBackSource(true)
-	m.requireRefusalAfterCompaction()
+	m.requireRefusalAfterCompaction(divergenceText)
 }
 
 func TestReloadRefusesAnEtcdThatWentBackWithoutATrace(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "the reload has deleted a write that the source has lost", func(t *testing.T) {
-		m := startEtcdMigration(t)
-		m.rollBackSource(false)
-		m.advanceSourceIndex()
-		m.requireRefusalAfterCompaction()
-	})
+	m := startEtcdMigration(t)
+	m.rollBackSource(false)
+	m.advanceSourceIndex()
+	m.requireRefusalAfterCompaction("--assume-source-had-revision=3")
+}
+
+func TestReloadFromARestartedEtcdNeedsTheOperatorsAssumption(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	revision := m.putSourceKeys("old", "updated")
+	m.startUntil("following the source").kill()
+	m.restartSource(func(string) error { return nil })
+	require.NoError(t, getError(m.source.members[0].NewClient().Compact(t.Context(), m.putSourceKeys("new", "updated", "updated"))))
+	flag := fmt.Sprint("--assume-source-had-revision=", revision)
+	refused := m.startCommand(fmt.Sprint("--assume-source-had-revision=", revision+1))
+	require.True(t, refused.waitForLine(flag+"|following the source"))
+	require.Equal(t, []string{"updated=old"}, m.readTargetKeys())
+	require.Error(t, refused.waitForExit())
+	require.True(t, m.startCommand(flag).waitForLine("following the source"))
+	require.Equal(t, []string{"updated=new"}, m.readTargetKeys())
 }
 
 func TestRefusedEtcdReloadsAgainOnceItHasItsOwnDisk(t *testing.T) {

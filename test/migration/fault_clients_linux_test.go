@@ -39,10 +39,10 @@ type faultClients struct {
 }
 
 // startFaultClients requires a target that follows.
-func startFaultClients(t *testing.T, sourceEndpoints, targetEndpoints []string) *faultClients {
+func startFaultClients(t *testing.T, sourceEndpoints, targetEndpoints []string, l login) *faultClients {
 	allEndpoints := slices.Concat(sourceEndpoints, targetEndpoints)
 	c := &faultClients{workload: startWorkload(t, allEndpoints,
-		workloadOptions{writerCount: 3, valueSizeBytes: 100, writeInterval: 100 * time.Millisecond, writeTimeout: time.Second, renewedTTLSeconds: 600})}
+		workloadOptions{writerCount: 3, valueSizeBytes: 100, writeInterval: 100 * time.Millisecond, writeTimeout: time.Second, renewedTTLSeconds: 600, login: l})}
 	var ctx context.Context
 	ctx, c.cancel = context.WithCancel(t.Context())
 	t.Cleanup(c.goroutines.Wait)
@@ -55,7 +55,7 @@ func startFaultClients(t *testing.T, sourceEndpoints, targetEndpoints []string) 
 		{"both-1", "retained", allEndpoints, time.Hour}, {"both-2", "retained", allEndpoints, time.Hour},
 		{"both-3", "alternating", allEndpoints, time.Second}, {"both-4", "alternating", allEndpoints, time.Second},
 	} {
-		client := newClient(t, clientv3.Config{Endpoints: holder.endpoints})
+		client := newClient(t, l.getConfig(holder.endpoints))
 		c.goroutines.Go(func() {
 			for wait.SleepFor(ctx, callInterval) == nil {
 				c.tryLock(ctx, client, &lockHold{key: workloadPrefix + "lock/" + holder.key, clientName: holder.name}, holder.maxDuration)
@@ -64,6 +64,11 @@ func startFaultClients(t *testing.T, sourceEndpoints, targetEndpoints []string) 
 	}
 	for _, endpoint := range allEndpoints {
 		client, isTarget := newClient(t, clientv3.Config{Endpoints: []string{endpoint}, MaxUnaryRetries: 1}), slices.Contains(targetEndpoints, endpoint)
+		if anonymous := client; l.user != "" {
+			// A login on a standby needs retries.
+			client = newClient(t, l.getConfig([]string{endpoint}))
+			c.goroutines.Go(func() { c.readWithoutLogin(ctx, anonymous) })
+		}
 		c.goroutines.Go(func() {
 			for wait.SleepFor(ctx, callInterval) == nil {
 				c.readPrefix(ctx, client, isTarget)

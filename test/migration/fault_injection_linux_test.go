@@ -34,7 +34,7 @@ const (
 	// These separate a command from one cluster.
 	sourcePartitionFault faultKind = "partition-from-source"
 	targetPartitionFault faultKind = "partition-from-target"
-	// resetFault closes every connection through a proxy, after no silence.
+	// resetFault closes the proxied connections of a command, after no silence.
 	resetFault faultKind = "reset"
 )
 
@@ -212,7 +212,10 @@ func (b *testbed) injectCommandFault(command *process, node int, kind faultKind)
 	case targetPartitionFault:
 		b.network.Partition([]int{node}, b.target.nodes)
 	case resetFault:
+		// The network resets only the connections of blocked links.
+		b.network.Isolate(node)
 		b.network.ResetConnections()
+		b.network.Heal()
 	}
 }
 

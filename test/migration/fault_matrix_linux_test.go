@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	faultSources = flag.String("fault-sources", "", "run every case of TestMigrationSurvivesAFaultAtEachStep from these etcd programs or `levee`, separated by commas")
+	faultSources = flag.String("fault-sources", "", "run every case of TestMigrationSurvivesAFaultAtEachStep from these etcd programs or `levee`, separated by commas; the suffix -auth enables Auth")
 	faultSeed    = flag.Uint64("fault-seed", 0, "seed of the choices within each of those cases")
 )
 
@@ -62,6 +62,7 @@ var (
 	sampleCaseNames = []string{
 		"etcd/cutover/stop-source/cutover-kill",
 		"etcd/cutover/stop-source/source-partition",
+		"etcd-auth/cutover/confirm-stop/cutover-reset",
 		"levee/cutover/fence/cutover-pause",
 		"levee/reload/load/target-kill",
 	}
@@ -80,6 +81,8 @@ type faultCase struct {
 	hasShortTimeouts, stopsGracefully, resetsConnections bool
 	// hasDirectPeers is the argument of startTestbed.
 	hasDirectPeers bool
+	// removesUser deletes a user of a source with Auth as the fault begins.
+	removesUser bool
 }
 
 func (c faultCase) getName() string {
@@ -114,6 +117,7 @@ func listFaultCases(sourceProgram string, seed uint64) (cases []faultCase) {
 			// SIGKILL closes every connection by itself, and a partition of the source needs the proxies of its peers.
 			c.stopsGracefully = c.stopsGracefully || c.kind == resetFault
 			c.hasDirectPeers = random.IntN(3) > 0 && c.fault != (fault{sourceSubject, partitionFault})
+			c.removesUser = random.IntN(2) == 0 && strings.HasSuffix(sourceProgram, authSuffix)
 			cases = append(cases, c)
 		}
 	}
@@ -133,7 +137,7 @@ func TestMigrationSurvivesAFaultAtEachStep(t *testing.T) {
 	requireEtcd(t)
 	binary, sourcePrograms := membertest.BuildBinary(t), strings.Split(*faultSources, ",")
 	if *faultSources == "" {
-		sourcePrograms = []string{"etcd", leveeSource}
+		sourcePrograms = []string{"etcd", "etcd" + authSuffix, leveeSource}
 	}
 	var cases []faultCase
 	for _, sourceProgram := range sourcePrograms {
@@ -155,19 +159,28 @@ func (c faultCase) runMigration(t *testing.T, binary string) {
 	t.Logf("%+v", c)
 	// The limit on requests divides a reload into many.
 	leveeCommand := []string{binary, "serve", "--memory-budget=256MiB", "--log-segment-size=4MiB", "--max-request-bytes=16384"}
-	sourceCommand := []string{c.sourceProgram}
-	if c.sourceProgram == leveeSource {
+	program, hasAuth := strings.CutSuffix(c.sourceProgram, authSuffix)
+	sourceCommand := []string{program}
+	if program == leveeSource {
 		sourceCommand = leveeCommand
 	}
+	if hasAuth {
+		sourceCommand = slices.Concat(sourceCommand, []string{"--bcrypt-cost=4"})
+	}
 	o := &operator{testbed: startTestbed(t, sourceCommand, leveeCommand, c.hasDirectPeers), stopSignal: syscall.SIGKILL}
-	o.needsStopCommand = c.sourceProgram != leveeSource || c.step.line == stopStartedLine || c.step.line == stopFinishedLine
-	o.migrator = newMigrator(t, binary, o.source.proxiedEndpoints, o.target.proxiedEndpoints)
+	o.needsStopCommand = program != leveeSource || c.step.line == stopStartedLine || c.step.line == stopFinishedLine
+	var clientLogin login
+	if hasAuth {
+		o.enableAuth()
+		clientLogin = workloadLogin
+	}
+	o.migrator = newMigrator(t, binary, o.source.proxiedEndpoints, o.target.proxiedEndpoints, o.login.getFlags("--source-user")...)
 	require.True(t, o.waitForLine(o.startFollower(), "following the source"))
 	for _, endpoint := range o.target.GetEndpoints() {
 		// After this linearizable call, the member knows that it follows.
-		readPhase(t, []string{endpoint})
+		o.login.readPhase(t, []string{endpoint})
 	}
-	o.clients = startFaultClients(t, o.source.GetEndpoints(), o.target.GetEndpoints())
+	o.clients = startFaultClients(t, o.source.GetEndpoints(), o.target.GetEndpoints(), clientLogin)
 	putKeys(t, o.source.client, workloadPrefix+"old/", 40, 10, 100)
 	o.waitUntil("a holder in the source", func() bool { return o.clients.hasHeldLock("source") })
 	o.waitForWrites()
@@ -181,6 +194,9 @@ func (c faultCase) runMigration(t *testing.T, binary string) {
 	o.waitForWrites()
 	o.waitUntil("a holder in the target", func() bool { return o.clients.hasHeldLock(targetClientName) })
 	o.clients.stopAndCheck(o.target.GetEndpoints())
+	if hasAuth {
+		o.checkUsers()
+	}
 	follower := o.commands[followerSubject]
 	o.waitUntil("the exit of `levee migrate`", follower.hasExited)
 	require.NoError(t, follower.waitForExit())
@@ -212,7 +228,12 @@ func (c faultCase) runReload(o *operator) {
 	require.NoError(t, getError(o.source.client.Compact(t.Context(), compacted)))
 	hasReloaded := func() bool { return o.clients.getStandbyRevision() >= compacted }
 	c.runFault(o, o.startFollower, reloadSteps, hasReloaded)
-	o.waitUntil("the end of the reload", hasReloaded)
+	o.waitUntil("the end of the reload", func() bool {
+		if c.fault == (fault{sourceSubject, killFault}) && c.scope == allMembersScope {
+			o.repeatRefusedFollower()
+		}
+		return hasReloaded()
+	})
 }
 
 // runFault starts a command, and returns after the fault at its step has ended. It restarts what the fault has killed, except a cutover.
@@ -222,12 +243,18 @@ func (c faultCase) runFault(o *operator, startCommand func() *process, steps []m
 	isAtStep := o.waitForLine(command, c.step.line)
 	if c.step.needsLoadingTarget {
 		o.waitUntil("the load", func() bool {
-			isAtStep = readPhase(o.t, o.target.GetEndpoints()[:1]) == changes.Loading
+			isAtStep = o.login.readPhase(o.t, o.target.GetEndpoints()[:1]) == changes.Loading
 			return isAtStep || hasReloaded()
 		})
 	}
 	command.sendSignal(syscall.SIGSTOP)
 	o.network.Heal()
+	if c.kind == resetFault && c.step.line == stopFinishedLine && isAtStep {
+		o.waitUntilSourceRefuses()
+	}
+	if c.removesUser {
+		o.removeUser()
+	}
 	o.injectFault(c.fault, c.scope)
 	for len(command.lines) > 0 {
 		line := <-command.lines

@@ -2,8 +2,10 @@ package migration
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -38,6 +40,9 @@ type operator struct {
 	*testbed
 	migrator migrator
 	clients  *faultClients
+	// login is that of the commands. isUserRemoved means that the source has acknowledged removeUser.
+	login         login
+	isUserRemoved bool
 	// needsStopCommand is false for a cutover from Levee that leaves the source running.
 	needsStopCommand bool
 	stopSignal       syscall.Signal
@@ -90,8 +95,29 @@ func (o *operator) serveStopRequest() {
 	require.NoError(o.t, os.Remove(o.stopRequestPath))
 }
 
+// waitUntilSourceRefuses returns once the stop signal has closed every client listener. After an earlier reset, the cutover opens new streams.
+func (o *operator) waitUntilSourceRefuses() {
+	for _, endpoint := range o.source.GetEndpoints() {
+		o.waitUntil("a refused connection", func() bool {
+			socket, err := new(net.Dialer).DialContext(o.t.Context(), "tcp", strings.TrimPrefix(endpoint, "http://"))
+			return err != nil || socket.Close() != nil
+		})
+	}
+}
+
 func (o *operator) startFollower() *process {
 	return o.addCommand(followerSubject, o.migrator.startCommand())
+}
+
+// repeatRefusedFollower does what `levee migrate` asks for if it has exited after the restart of every member of etcd.
+func (o *operator) repeatRefusedFollower() {
+	if follower := o.commands[followerSubject]; follower.hasExited() {
+		for line := range follower.lines {
+			if flag := regexp.MustCompile(`--assume-source-had-revision=\d+`).FindString(line); flag != "" {
+				o.addCommand(followerSubject, o.migrator.startCommand(flag))
+			}
+		}
+	}
 }
 
 func (o *operator) startCutover(flags ...string) *process {
@@ -112,7 +138,7 @@ func (o *operator) waitForCutover() {
 	o.waitUntil("the exit of the cutover", command.hasExited)
 	o.serveStopRequest()
 	if command.waitForExit() == nil {
-		require.Equal(o.t, changes.Promoted, readPhase(o.t, o.target.GetEndpoints()), "the cutover has reported a success")
+		require.Equal(o.t, changes.Promoted, o.login.readPhase(o.t, o.target.GetEndpoints()), "the cutover has reported a success")
 	}
 }
 
@@ -144,8 +170,12 @@ func (o *operator) waitForWrites() {
 // completeMigration returns once the target serves. Each step that does not promote it must let the source serve again.
 func (o *operator) completeMigration(remedy stoppingRemedy) {
 	o.stopSignal = syscall.SIGKILL
+	if o.isUserRemoved && remedy == promoteRemedy {
+		// The cutover's message excludes `levee migrate promote` after a change of users.
+		remedy = repeatRemedy
+	}
 	for cutoverCount := 0; ; cutoverCount++ {
-		phase := readPhase(o.t, o.target.GetEndpoints())
+		phase := o.login.readPhase(o.t, o.target.GetEndpoints())
 		if phase == changes.Promoted {
 			return
 		}
@@ -158,7 +188,7 @@ func (o *operator) completeMigration(remedy stoppingRemedy) {
 				require.NoError(o.t, m.Kill())
 			}
 			o.stoppedMembers = o.source.GetMembers()
-			runProgram(o.t, o.migrator.binary, "migrate", "promote", "--endpoints", strings.Join(o.target.GetEndpoints(), ","))
+			runProgram(o.t, o.migrator.binary, append([]string{"migrate", "promote", "--endpoints", strings.Join(o.target.GetEndpoints(), ",")}, o.login.getFlags("--user")...)...)
 			continue
 		}
 		o.startSource()
@@ -168,7 +198,7 @@ func (o *operator) completeMigration(remedy stoppingRemedy) {
 		if phase != changes.Stopping || remedy == abortRemedy {
 			o.waitForWrites()
 		}
-		o.startCutover("--stop-timeout=15s")
+		o.startCutover("--stop-timeout=15s", "--assume-unchanged-users")
 		o.waitForCutover()
 	}
 }

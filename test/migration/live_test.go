@@ -178,7 +178,8 @@ func TestLiveMigrationKeepsUsersAndRoles(t *testing.T) {
 	files, source, target := membertest.NewAuthority(t).Issue("operator"), membertest.New(t, "etcd"), membertest.New(t, "a")
 	source.RequireTLS(files)
 	target.RequireTLS(files)
-	etcd := startProcess(t, "etcd", "--data-dir", source.DataDirectory, "--log-level=panic", "--bcrypt-cost=4", "--listen-peer-urls", strings.Replace(source.PeerURL, "https", "http", 1),
+	etcd := startProcess(t, "etcd", "--data-dir", source.DataDirectory, "--log-level=panic", "--bcrypt-cost=4",
+		"--listen-peer-urls", source.PeerURL, "--initial-advertise-peer-urls", source.PeerURL, "--initial-cluster", "default="+source.PeerURL, "--peer-auto-tls",
 		"--listen-client-urls", source.ClientURL, "--advertise-client-urls", source.ClientURL,
 		"--cert-file", files.CertFile, "--key-file", files.KeyFile, "--trusted-ca-file", files.TrustedCAFile, "--client-cert-auth")
 	source.WaitUntilReady()
@@ -206,7 +207,7 @@ func TestLiveMigrationKeepsUsersAndRoles(t *testing.T) {
 	require.NoError(t, getError(client.RoleGrantPermission(ctx, "reader", "/allowed", "", clientv3.PermissionType(clientv3.PermRead))))
 	require.NoError(t, getError(client.UserDelete(ctx, "removed")))
 	require.NoError(t, getError(client.Put(ctx, "/allowed", "value")))
-	require.NoError(t, commands.startUntil("The target serves", "cutover", "--stop-source-command", fmt.Sprint("kill -KILL ", etcd.command.Process.Pid)).waitForExit())
+	require.NoError(t, commands.startUntil("The target serves", "cutover", "--stop-source-command", fmt.Sprint("kill -TERM ", etcd.command.Process.Pid)).waitForExit())
 	require.NoError(t, follower.waitForExit())
 
 	target.Stop()

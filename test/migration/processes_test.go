@@ -130,6 +130,20 @@ func (c *processCluster) getKillCommand() string {
 	return command
 }
 
+// login is zero without Auth.
+type login struct{ user, password string }
+
+func (l login) getConfig(endpoints []string) clientv3.Config {
+	return clientv3.Config{Endpoints: endpoints, Username: l.user, Password: l.password}
+}
+
+func (l login) getFlags(name string) []string {
+	if l.user == "" {
+		return nil
+	}
+	return []string{fmt.Sprintf("%s=%s:%s", name, l.user, l.password)}
+}
+
 func newClient(t *testing.T, config clientv3.Config) *clientv3.Client {
 	config.Logger = zap.NewNop()
 	client, err := clientv3.New(config)

@@ -1,8 +1,6 @@
 package migration
 
 import (
-	"net"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -25,13 +23,7 @@ func runResetDuringGracefulStop(t *testing.T, partitionDuration time.Duration, h
 	o.injectFault(fault{cutoverSubject, sourcePartitionFault}, "")
 	time.Sleep(partitionDuration)
 	o.serveStopRequest()
-	// The reset must follow the end of every client listener, or the cutover opens new streams.
-	for _, endpoint := range o.source.GetEndpoints() {
-		o.waitUntil("a refused connection", func() bool {
-			socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(endpoint, "http://"))
-			return err != nil || socket.Close() != nil
-		})
-	}
+	o.waitUntilSourceRefuses()
 	o.endFault(true)
 	o.waitForCutover()
 	if readPhase(t, o.target.GetEndpoints()) == changes.Promoted {

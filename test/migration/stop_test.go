@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/server/member/membertest"
@@ -21,9 +22,21 @@ import (
 )
 
 func readPhase(t *testing.T, endpoints []string) changes.Phase {
+	return login{}.readPhase(t, endpoints)
+}
+
+func (l login) readPhase(t *testing.T, endpoints []string) changes.Phase {
 	connection, response := newClient(t, clientv3.Config{Endpoints: endpoints}).ActiveConnection(), &wrapperspb.BytesValue{}
 	require.Eventually(t, func() bool {
-		return connection.Invoke(t.Context(), changes.FullMethodName, wrapperspb.Bytes(changes.Request{}.AppendTo(nil)), response, grpc.WaitForReady(true)) == nil
+		ctx := t.Context()
+		if l.user != "" {
+			ctx = metadata.AppendToOutgoingContext(ctx, changes.MetadataKey, string(changes.TargetRole))
+			// Without a token, the next call fails too, unless Auth is not enabled yet.
+			if token, err := pb.NewAuthClient(connection).Authenticate(ctx, &pb.AuthenticateRequest{Name: l.user, Password: l.password}); err == nil {
+				ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token.Token)
+			}
+		}
+		return connection.Invoke(ctx, changes.FullMethodName, wrapperspb.Bytes(changes.Request{}.AppendTo(nil)), response, grpc.WaitForReady(true)) == nil
 	}, waitTimeout, pollInterval)
 	status, err := changes.DecodeStatus(response.Value)
 	require.NoError(t, err)
@@ -161,23 +174,35 @@ func TestChangeOfAFencedEtcdEndsTheCutover(t *testing.T) {
 	}
 }
 
+// requireRoleSurvivesKill adds a role just before SIGKILL, while the cutover makes no check.
+func (m etcdMigration) requireRoleSurvivesKill() {
+	t := m.t
+	script := fmt.Sprintf("echo script started; while %s; do sleep 0.1; done 2>/dev/null", m.getSignalCommand("0"))
+	cutover := m.startUntil("script started", "cutover", "--stop-source-command", script)
+	require.NoError(t, cutover.command.Process.Signal(syscall.SIGSTOP))
+	require.NoError(t, getError(m.sourceClient.RoleAdd(t.Context(), "role")))
+	m.source.processes[0].kill()
+	require.NoError(t, cutover.command.Process.Signal(syscall.SIGCONT))
+	if cutover.waitForExit() != nil {
+		m.source.restartMember(0)
+		m.source.members[0].WaitUntilReady()
+		// A cutover that continues the first one finds the change, and removes its fence.
+		require.NoError(t, m.startUntil("The target serves", "cutover", "--assume-unchanged-users", "--stop-source-command", m.getSignalCommand("KILL")).waitForExit())
+	}
+	require.NoError(t, getError(m.targetClient.RoleGet(t.Context(), "role")), "the target lacks the role")
+}
+
 func TestChangeOfUsersJustBeforeTheStopIsNotLost(t *testing.T) {
 	t.Parallel()
+	m := startEtcdMigration(t)
+	require.NoError(t, getError(m.sourceClient.UserAdd(t.Context(), "user", "password")))
+	m.requireRoleSurvivesKill()
+}
+
+func TestFirstRoleJustBeforeTheStopIsNotLost(t *testing.T) {
+	t.Parallel()
 	requireEtcd(t)
-	expectedfailure.RunIntermittent(t, "the target lacks the role", func(t *testing.T) {
-		m := startEtcdMigration(t)
-		script := fmt.Sprintf("while %s; do sleep 0.1; done 2>/dev/null", m.getSignalCommand("0"))
-		m.startUntil("stopping the source", "cutover", "--stop-source-command", script)
-		require.NoError(t, getError(m.sourceClient.RoleAdd(t.Context(), "role")))
-		m.source.processes[0].kill()
-		phase := changes.Stopping
-		for deadline := time.Now().Add(2 * waitTimeout); phase == changes.Stopping; phase = readPhase(t, []string{m.target.ClientURL}) {
-			require.True(t, time.Now().Before(deadline))
-		}
-		if phase == changes.Promoted {
-			require.NoError(t, getError(m.targetClient.RoleGet(t.Context(), "role")), "the target lacks the role")
-		}
-	})
+	expectedfailure.RunIntermittent(t, "the target lacks the role", func(t *testing.T) { startEtcdMigration(t).requireRoleSurvivesKill() })
 }
 
 // stopGracefullyAfterChange returns a cutover that has made no check between changeUsers and the time at which etcd stopped accepting calls.

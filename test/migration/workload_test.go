@@ -7,12 +7,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/base/wait"
@@ -33,6 +35,7 @@ type workloadOptions struct {
 	writerCount, valueSizeBytes int
 	writeInterval, writeTimeout time.Duration
 	renewedTTLSeconds           int64
+	login                       login
 }
 
 // workload is clients that know the endpoints of both clusters and nothing of a migration. It records what they get.
@@ -54,7 +57,7 @@ type workload struct {
 }
 
 func startWorkload(t *testing.T, endpoints []string, options workloadOptions) *workload {
-	w := &workload{workloadOptions: options, t: t, client: newClient(t, clientv3.Config{Endpoints: endpoints}), acknowledged: map[int64][]change{}, watched: map[int64][]change{}}
+	w := &workload{workloadOptions: options, t: t, client: newClient(t, options.login.getConfig(endpoints)), acknowledged: map[int64][]change{}, watched: map[int64][]change{}}
 	grant, err := w.client.Grant(t.Context(), options.renewedTTLSeconds)
 	require.NoError(t, err)
 	w.renewedLease = grant.ID
@@ -62,7 +65,11 @@ func startWorkload(t *testing.T, endpoints []string, options workloadOptions) *w
 	require.NoError(t, err)
 	put, err := w.client.Put(t.Context(), renewedKey, "value", clientv3.WithLease(grant.ID))
 	require.NoError(t, err)
-	go w.recordEvents(newClient(t, clientv3.Config{Endpoints: endpoints}).Watch(t.Context(), workloadPrefix, clientv3.WithPrefix(), clientv3.WithRev(put.Header.Revision)))
+	go func(client *clientv3.Client, revision int64) {
+		for revision > 0 {
+			revision = w.recordEvents(client.Watch(t.Context(), workloadPrefix, clientv3.WithPrefix(), clientv3.WithRev(revision)), revision)
+		}
+	}(newClient(t, options.login.getConfig(endpoints)), put.Header.Revision)
 	ctx, cancel := context.WithCancel(t.Context())
 	w.stopWriters, w.lastWriteTime = cancel, time.Now()
 	for index := range options.writerCount {
@@ -71,9 +78,14 @@ func startWorkload(t *testing.T, endpoints []string, options workloadOptions) *w
 	return w
 }
 
-func (w *workload) recordEvents(responses clientv3.WatchChan) {
+// recordEvents returns zero, or the revision from which to watch again after a token of the other cluster, as docs/migration.md says.
+func (w *workload) recordEvents(responses clientv3.WatchChan, firstRevision int64) (nextRevision int64) {
 	for response := range responses {
 		w.mutex.Lock()
+		if err := response.Err(); err != nil && w.login.user != "" && strings.Contains(err.Error(), rpctypes.ErrInvalidAuthToken.Error()) {
+			defer w.mutex.Unlock()
+			return max(firstRevision, w.lastWatchedRevision+1)
+		}
 		if err := response.Err(); err != nil {
 			w.watchErr = err
 		}
@@ -89,6 +101,7 @@ func (w *workload) recordEvents(responses clientv3.WatchChan) {
 		}
 		w.mutex.Unlock()
 	}
+	return 0
 }
 
 // writeKeys ignores failed writes, which may or may not take effect.

@@ -50,7 +50,14 @@ func AbortCutover(ctx context.Context, options Options) error {
 		}
 		ctx, cancel := context.WithTimeoutCause(ctx, resolutionTimeout, errResolutionTimeout)
 		defer cancel()
-		if err := m.abortCutover(ctx, status.Session); err != nil {
+		err := m.abortCutover(ctx, status.Session)
+		// A running `levee migrate` replaces the session if it finds a change of the source, and leaves the fence.
+		for errors.Is(err, errSessionReplaced) {
+			if status, err = m.target.readStatus(ctx); err == nil {
+				err = m.abortCutover(ctx, status.Session)
+			}
+		}
+		if err != nil {
 			return err
 		}
 		if err := m.newFence(status.Session + 1).removeAbandoned(ctx); err != nil {

@@ -43,9 +43,10 @@ type copier struct {
 	batcher   changes.Batcher
 	leases    *leaseCopier
 	directory string
-	// start sets feed and sourceHistory.
+	// start sets feed, sourceHistory and etcdProcesses.
 	feed          *feed
 	sourceHistory historyBounds
+	etcdProcesses []string
 	// status is the target's answer to the last batch.
 	status changes.Status
 	// copiedRevision is status.Revision for the goroutine of renewUntilReplaced.
@@ -116,6 +117,7 @@ func (c *copier) start(ctx context.Context) error {
 	if c.sourceHistory, err = c.source.readHistoryBounds(ctx); err != nil {
 		return err
 	}
+	c.etcdProcesses = c.source.readEtcdProcesses(ctx)
 	// A reload copies the users and roles of whatever history the source has.
 	if err := c.compareAuth(ctx); c.lastRevision > 1 && err != nil && !errors.Is(err, ErrContentsDiffer) {
 		return err
@@ -144,7 +146,7 @@ func (c *copier) start(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := c.recordHistoryID(ctx); err != nil {
+	if err := cmp.Or(c.recordEtcdProcesses(), c.recordHistoryID(ctx)); err != nil {
 		return err
 	}
 	c.snapshotRevision = c.lastRevision

@@ -37,6 +37,8 @@ type CutoverOptions struct {
 	IsStopPending func() bool
 	// StopTimeout limits the time from the return of StopSource until every member of etcd has stopped.
 	StopTimeout time.Duration
+	// AssumesUnchangedUsers means that the operator changes no user or role of etcd during the cutover, so that its stop needs no final check of them.
+	AssumesUnchangedUsers bool
 }
 
 // CutoverResult describes a finished cutover.

@@ -25,9 +25,9 @@ func dialEndpoint(ctx context.Context, endpoint string) (net.Conn, error) {
 	return (&net.Dialer{Timeout: refusalTimeout}).DialContext(ctx, network, address)
 }
 
-// readHTTP returns the result of read for the response to a GET of path at endpoint, within refusalTimeout. It follows no redirect.
+// readHTTP returns the result of read for the response to a GET of path at endpoint, within callTimeout. It follows no redirect.
 func readHTTP[Result any](ctx context.Context, endpoint, path string, config *tls.Config, read func(*http.Response) (Result, error)) (result Result, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, refusalTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	scheme, host, hasScheme := strings.Cut(strings.TrimSuffix(endpoint, "/"), "://")
 	if !hasScheme {

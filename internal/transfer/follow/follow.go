@@ -39,6 +39,8 @@ type Options struct {
 	Plan *budget.Plan
 	// Output receives lines that describe the progress.
 	Output io.Writer
+	// AssumedRevision is zero, or a revision of the target that the operator knows to be part of etcd's history.
+	AssumedRevision mvcc.Revision
 }
 
 // migration is the state of one command.
@@ -51,12 +53,14 @@ type migration struct {
 	targetClusterID, ownerID uint64
 	// needsSnapshot means that the last session has ended with errDeletionTooLarge.
 	needsSnapshot bool
+	// assumedRevision is Options.AssumedRevision.
+	assumedRevision mvcc.Revision
 }
 
 // runMigration connects to both clusters, and calls run with the target's status. prepareTarget, which may be nil,
 // runs before the source is needed. If the target is promoted, m.source may be nil.
 func runMigration(ctx context.Context, options Options, prepareTarget func(*migration, changes.Status) (changes.Status, error), run func(*migration, changes.Status) error) (err error) {
-	m := &migration{plan: options.Plan, workDirectory: options.WorkDirectory, reporter: &reporter{output: options.Output}, ownerID: rand.Uint64()}
+	m := &migration{plan: options.Plan, workDirectory: options.WorkDirectory, reporter: &reporter{output: options.Output}, ownerID: rand.Uint64(), assumedRevision: options.AssumedRevision}
 	sourceConnection, err := openConnection(sourceRole, options.Source, m.reporter)
 	if err != nil {
 		return err
@@ -221,6 +225,7 @@ func Follow(ctx context.Context, options Options) (lastRevision mvcc.Revision, e
 				return err
 			}
 		}
+		m.removeEtcdProcesses()
 		lastRevision = status.Revision
 		return nil
 	})

@@ -46,11 +46,15 @@ func (s *source) readHistoryBounds(ctx context.Context) (historyBounds, error) {
 	})
 }
 
+// needsHistoryCheck is false without a feed, because a kept snapshot was checked before its load began, and in a first load, which has no complete revision to keep.
+func (c *copier) needsHistoryCheck() bool {
+	return c.feed != nil && (c.status.Phase != changes.Loading || c.status.ReloadBaseRevision > 0)
+}
+
 // findRollbackEvidence returns why the source may lack writes that the target has, or "".
 func (c *copier) findRollbackEvidence() string {
 	switch recorded := c.status.SourceHistoryID; {
-	case c.source == nil || recorded == 0 || c.status.Phase == changes.Loading && c.status.ReloadBaseRevision == 0:
-		// A kept snapshot was checked before its load began, and a first load has no complete revision to keep.
+	case recorded == 0 || !c.needsHistoryCheck():
 		return ""
 	case recorded == divergedHistoryID:
 		return "an earlier command has found that it went back"

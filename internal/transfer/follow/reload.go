@@ -123,8 +123,9 @@ func (c *copier) checkReloadSpace(ctx context.Context, file snapshotFile, member
 	hasAlarm := slices.ContainsFunc(alarms.Alarms, func(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_NOSPACE })
 	if hasAlarm && c.status.Phase != changes.Loading {
 		return false, 0, errors.New("database space exceeded: the target has a NOSPACE alarm; give it more space, and run `etcdctl alarm disarm`")
-	} else if hasAlarm {
+	} else if hasAlarm && c.status.ReloadBaseRevision == 0 {
 		// The tombstones of the interrupted reload may have raised it, so this one must compact them and disarm it.
+		// A ReloadBaseRevision is never compacted: it is the target's only complete revision, and appendBatch disarms the alarm.
 		freeBytes = -1
 	}
 	// The file is larger than what a quota counts for its contents.

@@ -34,6 +34,7 @@ func (c *copier) findReloadDeletions(ctx context.Context, file *etcdfile.File, b
 	defer stopSort()
 	// A target that is loading lacks the earlier versions of the keys that it has yet to get.
 	loadedRevision, isComplete, rollbackEvidence := c.lastRevision, c.status.Phase != changes.Loading, c.findRollbackEvidence()
+	hasUncomparedKey := false
 	next, hasNext := readNext()
 	// skipKeys passes the keys of file below end, which the target lacks. A nil end is above all keys.
 	skipKeys := func(end []byte) error {
@@ -59,8 +60,9 @@ func (c *copier) findReloadDeletions(ctx context.Context, file *etcdfile.File, b
 				next, hasNext = readNext()
 			}
 			var isDeleted bool
-			switch {
-			case rollbackEvidence != "" && baseRevision > loadedRevision && (state.Revision == 0 || state.Revision > loadedRevision):
+			isUncompared := baseRevision > loadedRevision && (state.Revision == 0 || state.Revision > loadedRevision)
+			switch hasUncomparedKey = hasUncomparedKey || isUncompared; {
+			case rollbackEvidence != "" && isUncompared:
 				return fmt.Errorf("%w: %s, and it has compacted revision %d, so a reload could lose the only copy of %s", ErrHistoryDiverged, rollbackEvidence, loadedRevision, describeKey(keyValue))
 			case state.Revision > loadedRevision && isComplete && !mayFollowVersion(state, keyValue, loadedRevision):
 				return newDivergenceError(int64(loadedRevision), describeKeyState(state), describeKey(keyValue))
@@ -78,10 +80,13 @@ func (c *copier) findReloadDeletions(ctx context.Context, file *etcdfile.File, b
 		}
 		return deletions.writeResponse(response)
 	})
-	if err != nil {
-		return 0, err
+	if err == nil {
+		err = skipKeys(nil)
 	}
-	return deletionBytes, skipKeys(nil)
+	if err == nil && hasUncomparedKey {
+		err = c.checkEtcdKeptRunning(ctx)
+	}
+	return deletionBytes, err
 }
 
 // mayFollowVersion reports whether later can be an event in the history that had keyValue at loadedRevision.

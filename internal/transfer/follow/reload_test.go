@@ -90,6 +90,7 @@ func TestWaitingFollowerFinishesTheReloadOfAnotherCommand(t *testing.T) {
 	defer cancel()
 	var last int64
 	options := p.getOptionsWithHook("waiting, because", func() {
+		putKey(t, p.sourceClient, "first")
 		putKey(t, p.sourceClient, "second")
 		last = putKey(t, p.sourceClient, "third")
 		p.compactSource(last)
@@ -349,6 +350,20 @@ func TestStandbyIsPromotedAfterLosingAReloadThatReplacesItsData(t *testing.T) {
 	value := make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{4}).Read(value)
 	require.ErrorIs(t, getError(p.targetClient.Put(t.Context(), "excess", string(value))), rpctypes.ErrNoSpace)
+}
+
+func TestReloadThatResumesUnderAnAlarmCanBeDiscarded(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	putRandomValues(t, p.sourceClient, "key/", 5, 1)
+	p.followUntil("following the source")
+	expected := readValues(t, p.sourceClient)
+	p.compactSource(putRandomValues(t, p.sourceClient, "key/", 30, 2))
+	p.beginTargetSnapshot()
+	p.raiseSpaceAlarm()
+	p.loseSourceAndWorkDirectoryInReload()
+	require.NoError(t, getError(follow.DiscardReload(t.Context(), p.options.Target, t.Output())))
+	require.Equal(t, expected, readValues(t, p.targetClient))
 }
 
 // readValues returns each key with a prefix of its value.

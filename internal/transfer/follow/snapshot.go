@@ -148,8 +148,8 @@ func (c *copier) beginSnapshot(ctx context.Context, file *etcdfile.File) error {
 	if err := c.setTenants(ctx, c.snapshotTenants); err != nil {
 		return err
 	}
-	if c.source != nil {
-		if err := c.recordHistoryID(ctx); err != nil {
+	if c.feed != nil {
+		if err := cmp.Or(c.recordEtcdProcesses(), c.recordHistoryID(ctx)); err != nil {
 			return err
 		}
 	}

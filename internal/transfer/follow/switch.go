@@ -56,7 +56,9 @@ func (c *copier) switchClusters(ctx context.Context, options CutoverOptions) (Cu
 	defer cancel()
 	switch {
 	case err == nil:
-		err = s.promoteTarget(resolutionContext)
+		if err = s.promoteTarget(resolutionContext); err == nil {
+			s.removeEtcdProcesses()
+		}
 	// The session can also be replaced between the failure and the end of canAbort.
 	case errors.Is(err, errSessionReplaced) || s.canAbort(ctx, err) || errors.Is(context.Cause(ctx), errSessionReplaced):
 		err = s.abortSwitch(resolutionContext, err)
@@ -117,7 +119,7 @@ func (s *clusterSwitch) canAbort(ctx context.Context, failure error) bool {
 	switch {
 	case errors.Is(failure, errSourceChanged):
 		return true
-	case s.isResumed:
+	case s.isResumed || errors.Is(failure, errNoFinalCheck):
 		return false
 	case !s.hasStopBegun:
 		return true

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -222,4 +223,20 @@ func TestAbortReportsAFenceThatItCannotRemove(t *testing.T) {
 	p.target.Arguments = append(p.target.Arguments, "--force-new-cluster")
 	p.target.Start()
 	require.ErrorContains(t, follow.AbortCutover(t.Context(), p.options.Options), "`etcdctl alarm disarm`")
+}
+
+func TestAbortSucceedsAfterAnotherCommandHasReplacedTheSession(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	p.interruptStop()
+	p.source.Stop()
+	// The command has read the target's status when it finds the source stopped.
+	options := p.getOptionsWithHook("retrying", sync.OnceFunc(func() {
+		status := p.readTargetStatus()
+		header := changes.Header{Action: changes.AbortCutover, Session: status.Session, SourceClusterID: status.SourceClusterID, OwnerID: 1}
+		require.NoError(t, getError(sendRequest(t, p.targetClient, changes.Request{Header: header})))
+		p.source.Start()
+	}))
+	require.NoError(t, follow.AbortCutover(t.Context(), options.Options))
+	require.Empty(t, listAlarms(t, p.sourceClient))
 }

@@ -26,7 +26,8 @@ func TestAPIServerMovesFromEtcdWithoutARestart(t *testing.T) {
 		t.Cleanup(func() { _ = command.Wait() })
 		return command
 	}
-	etcd := startProgram("etcd", "--data-dir", t.TempDir(), "--log-level=panic", "--listen-peer-urls", fmt.Sprint("http://127.0.0.1:", ports.PeerPort),
+	peerURL := fmt.Sprint("http://127.0.0.1:", ports.PeerPort)
+	etcd := startProgram("etcd", "--data-dir", t.TempDir(), "--log-level=panic", "--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL,
 		"--listen-client-urls", etcdURL, "--advertise-client-urls", etcdURL, "--cert-file", files.CertFile, "--key-file", files.KeyFile)
 	migration := []string{
 		"migrate", "--work-dir", t.TempDir(), "--source-endpoints", etcdURL, "--source-cacert", files.TrustedCAFile,
