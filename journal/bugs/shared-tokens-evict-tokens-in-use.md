@@ -8,8 +8,6 @@
 
 **Fix.** They have a cache of their own, which a member consults only for a token that it does not remember.
 
-**Cost.** That cache takes half of the memory for remembered passwords. It holds a sixth as many tokens as the member's own cache, and beyond that a token is again valid only where it was used.
+**Cost.** That cache takes half of the memory for remembered passwords. It later became [a compact table](burst-of-token-extensions-dropped.md).
 
 **Test.** `TestExtensionsOfOtherMembersEvictNoTokenInUse`.
-
-**Still open.** The leader keeps only 512 extensions, and drops the rest of a burst: `TestExtensionsOfTwoBusyMembersReachAThird`. No fix has been tried.

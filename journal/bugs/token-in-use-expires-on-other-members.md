@@ -8,6 +8,6 @@
 
 **Fix.** Each member reports a token in use to the leader four times in its lifetime, and receives the others' reports in the same call. An unused token still expires everywhere.
 
-**Cost.** One leader call each second from each member while Auth is enabled. Every member remembers every long-lived token, and two lists of at most 512 extensions are outside the memory ledger.
+**Cost.** One leader call each second from each member while Auth is enabled. Every member remembers every long-lived token.
 
 **Test.** `TestTokenInUseSurvivesTheFailureOfItsMember`, and `make patroni-test`.

@@ -56,10 +56,10 @@ type Authenticator struct {
 	renewalMutex sync.Mutex
 
 	tokens *cache[verifiedToken]
-	// sharedTokens has the extensions from the leader, so that those of a whole cluster evict no token that this member has seen.
-	sharedTokens *cache[verifiedToken]
-	extensions   *extensionQueues
-	passwords    *cache[struct{}]
+	// extensions is apart from tokens, so that those of a whole cluster evict no token that this member has seen.
+	extensions       *extensionTable
+	extensionTableID string
+	passwords        *cache[struct{}]
 	// passwordSecret keys the digests in passwords.
 	passwordSecret []byte
 	bcryptQueue    *bcryptQueue
@@ -75,13 +75,13 @@ type verifiedToken struct {
 // NewAuthenticator returns an Authenticator.
 func NewAuthenticator(options Options) *Authenticator {
 	a := &Authenticator{
-		options:        options,
-		tokens:         newCache[verifiedToken](options.CacheBytes * 3 / 4),
-		sharedTokens:   newCache[verifiedToken](options.CacheBytes / 8),
-		extensions:     newExtensionQueues(),
-		passwords:      newCache[struct{}](options.CacheBytes / 8),
-		passwordSecret: []byte(rand.Text()),
-		bcryptQueue:    newBcryptQueue(),
+		options:          options,
+		tokens:           newCache[verifiedToken](options.CacheBytes * 3 / 4),
+		extensions:       newExtensionTable(options.CacheBytes / 8),
+		extensionTableID: rand.Text(),
+		passwords:        newCache[struct{}](options.CacheBytes / 8),
+		passwordSecret:   []byte(rand.Text()),
+		bcryptQueue:      newBcryptQueue(),
 		failures: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "levee_auth_password_failures_total", Help: "Attempts to authenticate with a wrong user name or password.",
 		}),
@@ -92,7 +92,7 @@ func NewAuthenticator(options Options) *Authenticator {
 
 // GetSizeBytes returns the memory of the remembered tokens and passwords.
 func (a *Authenticator) GetSizeBytes() int64 {
-	return a.tokens.getSizeBytes() + a.sharedTokens.getSizeBytes() + a.passwords.getSizeBytes()
+	return a.tokens.getSizeBytes() + a.extensions.getSizeBytes() + a.passwords.getSizeBytes()
 }
 
 // Identify returns the zero Identity for a caller without credentials. Invalid credentials are an error, even beside a valid certificate.
@@ -123,7 +123,7 @@ func (a *Authenticator) GetFixedExpiryTime(state *auth.State, caller Caller) (ex
 	if a.options.Tokens.isSimple || len(values) == 0 {
 		return time.Time{}, false
 	}
-	_, expiryTime, err := a.options.Tokens.verifyToken(strings.TrimPrefix(values[0], "Bearer "), state, a.options.GetClusterID())
+	_, expiryTime, err := a.options.Tokens.verifyToken(strings.TrimPrefix(values[0], "Bearer "), state, a.options.GetClusterID(), time.Time{})
 	return expiryTime, err == nil
 }
 
@@ -150,14 +150,11 @@ func (a *Authenticator) checkToken(state *auth.State, encoded string) (auth.Iden
 	scheme, digest := a.options.Tokens, sha256.Sum256(append(make([]byte, 0, 512), encoded...))
 	token, isVerified := a.tokens.get(digest, scheme.getIdleLifetime())
 	if !isVerified {
-		if token, isVerified = a.sharedTokens.get(digest, 0); !isVerified {
-			identity, expiryTime, err := scheme.verifyToken(encoded, state, a.options.GetClusterID())
-			if err != nil {
-				return auth.Identity{}, rpctypes.ErrGRPCInvalidAuthToken
-			}
-			token = verifiedToken{identity, expiryTime.UnixNano()}
+		identity, expiryTime, err := scheme.verifyToken(encoded, state, a.options.GetClusterID(), a.extensions.getExpiryTime(tokenID(digest[:])))
+		if err != nil {
+			return auth.Identity{}, rpctypes.ErrGRPCInvalidAuthToken
 		}
-		expiryTime := time.Unix(0, token.sharedExpiryUnixNanoseconds)
+		token = verifiedToken{identity, expiryTime.UnixNano()}
 		a.tokens.put(digest, token, len(token.identity.Name), extendExpiry(expiryTime, time.Now(), scheme.getIdleLifetime()))
 	}
 	a.reportUse(digest, token)

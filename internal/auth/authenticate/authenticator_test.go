@@ -144,7 +144,7 @@ func TestNewTokenSurvivesTheRestartsOfOtherMembers(t *testing.T) {
 		tokens = append(tokens, issueToken(t, a, alice))
 		state = state.AddTokenKey(auth.TokenKey{byte(index), byte(index >> 8)})
 		// This precedes the next RegisterTokenKey, which would add an evicted key again.
-		_, _, err := a.options.Tokens.verifyToken(tokens[max(0, index-survivedRestartCount+1)], state, 1)
+		_, _, err := a.options.Tokens.verifyToken(tokens[max(0, index-survivedRestartCount+1)], state, 1, time.Time{})
 		require.NoError(t, err, "restart %d", index)
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/auth"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 func TestTokenInUseSurvivesTheFailureOfItsMember(t *testing.T) {
@@ -56,22 +55,56 @@ func TestTokenInUseSurvivesTheFailureOfItsMember(t *testing.T) {
 	})
 }
 
-func TestExtensionLogIsBoundedAndSendsEachExtensionOnce(t *testing.T) {
-	queues := newExtensionQueues()
-	first := queues.appendToLog(extensionExchange{Extensions: make([]tokenExtension, maxExtensionCount)})
-	second := queues.appendToLog(extensionExchange{LogID: first.LogID, LogLength: first.LogLength, Extensions: []tokenExtension{{Revision: 9}}})
-	require.Equal(t, []tokenExtension{{Revision: 9}}, second.Extensions)
-	require.Len(t, queues.appendToLog(extensionExchange{LogID: "another leader", LogLength: second.LogLength}).Extensions, maxExtensionCount)
+func TestExtensionTableIsBoundedAndListsEachChangeOnce(t *testing.T) {
+	const maxBytes, pageCount = 64 << 10, 100
+	table, startTime := newExtensionTable(maxBytes), time.Now().Add(time.Hour)
+	getID := func(index int) tokenID { key := sha256.Sum256(fmt.Append(nil, index)); return tokenID(key[:]) }
+	for index := range 10_000 {
+		table.extendToken(getID(index), startTime.Add(time.Duration(index)))
+	}
+	require.LessOrEqual(t, table.getSizeBytes(), int64(maxBytes))
+	listed, sequence := map[tokenID]bool{}, uint64(0)
+	for sequence < table.lastSequence {
+		var changes []extensionEntry
+		changes, sequence = table.listChanges(sequence, pageCount)
+		require.LessOrEqual(t, len(changes), pageCount)
+		for _, entry := range changes {
+			require.False(t, listed[entry.id])
+			listed[entry.id] = true
+		}
+	}
+	require.Len(t, listed, len(table.buckets)*bucketEntryCount)
+	for index := range 10_000 {
+		require.True(t, index < 9000 || listed[getID(index)], "index %d", index)
+		table.extendToken(getID(index), startTime)
+	}
+	changes, _ := table.listChanges(sequence, pageCount)
+	require.Empty(t, changes, "an earlier expiry time is no change")
+}
+
+func TestExtensionValidatesOnlyASignedSimpleToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		simple, other := newTestAuthenticator(t, "simple"), newTestAuthenticator(t, "simple")
+		own, foreign := issueToken(t, simple, alice), issueToken(t, other, alice)
+		for _, token := range []string{own, foreign} {
+			key := sha256.Sum256([]byte(token))
+			simple.applyExtensions([]tokenExtension{{Digest: key[:], ExpiryTime: time.Now().Add(time.Hour)}, {Digest: key[:1]}})
+		}
+		time.Sleep(time.Hour - time.Second)
+		require.Equal(t, alice, identifyToken(simple, own))
+		require.Zero(t, identifyToken(simple, foreign))
+	})
 }
 
 func TestExtensionsOfOtherMembersEvictNoTokenInUse(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		member := newTestAuthenticator(t, "simple")
 		go member.ShareExtensions(t.Context(), func() bool { return true }, func(context.Context, []byte) ([]byte, error) {
-			response := extensionExchange{Extensions: make([]tokenExtension, maxExtensionCount)}
+			response := extensionExchange{Extensions: make([]tokenExtension, maxExtensionCount-1)}
 			for index := range response.Extensions {
 				key := sha256.Sum256(fmt.Append(nil, time.Now(), index))
-				response.Extensions[index] = tokenExtension{Digest: key[:], Name: []byte("bob"), ExpiryTime: time.Now().Add(time.Minute)}
+				response.Extensions[index] = tokenExtension{Digest: key[:], ExpiryTime: time.Now().Add(time.Minute)}
 			}
 			return json.Marshal(response)
 		})
@@ -85,17 +118,36 @@ func TestExtensionsOfOtherMembersEvictNoTokenInUse(t *testing.T) {
 }
 
 func TestExtensionsOfTwoBusyMembersReachAThird(t *testing.T) {
-	expectedfailure.Run(t, "the leader has dropped extensions", func(t *testing.T) {
-		queues := newExtensionQueues()
-		third := queues.appendToLog(extensionExchange{})
-		for range 2 {
-			queues.appendToLog(extensionExchange{Extensions: make([]tokenExtension, maxExtensionCount)})
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const tokensPerMember, cacheBytes = maxExtensionCount + 100, 256 << 20 / 200
+		members, state := make([]*Authenticator, 3), auth.NewState()
+		for index := range members {
+			options := newTestAuthenticator(t, "simple").options
+			options.CacheBytes = cacheBytes
+			members[index] = NewAuthenticator(options)
+			state = state.AddTokenKey(members[index].issuer.Load().processKey)
 		}
-		receivedCount := 0
-		for range 2 {
-			third = queues.appendToLog(extensionExchange{LogID: third.LogID, LogLength: third.LogLength})
-			receivedCount += len(third.Extensions)
+		for _, member := range members {
+			go member.ShareExtensions(t.Context(), func() bool { return true }, members[0].HandleExtensionCall)
 		}
-		require.Equal(t, 2*maxExtensionCount, receivedCount, "the leader has dropped extensions")
+		tokens := make([]string, 2*tokensPerMember)
+		time.Sleep(time.Second / 2)
+		for index := range tokens {
+			tokens[index] = issueToken(t, members[index%2], auth.Identity{Name: fmt.Sprint("user", index), Revision: 1})
+		}
+		countRejections := func(getMember func(index int) *Authenticator) (rejectionCount int) {
+			for index, token := range tokens {
+				if _, err := getMember(index).Identify(state, testCaller{"token": {token}}); err != nil {
+					rejectionCount++
+				}
+			}
+			return rejectionCount
+		}
+		time.Sleep(59 * time.Second)
+		require.Zero(t, countRejections(func(index int) *Authenticator { return members[index%2] }))
+		time.Sleep(2 * maxExchangeInterval)
+		require.Zero(t, countRejections(func(int) *Authenticator { return members[2] }), "extensions were dropped")
+		require.LessOrEqual(t, members[2].GetSizeBytes(), int64(cacheBytes))
 	})
 }

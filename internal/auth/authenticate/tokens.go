@@ -69,14 +69,18 @@ func (s *TokenScheme) signToken(identity auth.Identity, clusterID uint64) (strin
 	return jwt.NewWithClaims(s.method, signed).SignedString(s.signingKey)
 }
 
-// verifyToken also returns the time at which the token must be verified again.
-func (s *TokenScheme) verifyToken(encoded string, state *auth.State, clusterID uint64) (_ auth.Identity, expiryTime time.Time, err error) {
+// verifyToken also returns the time at which the token must be verified again. A simple token is valid at least until extendedTime.
+func (s *TokenScheme) verifyToken(encoded string, state *auth.State, clusterID uint64, extendedTime time.Time) (_ auth.Identity, expiryTime time.Time, err error) {
 	var parsed claims
 	options := []jwt.ParserOption{jwt.WithValidMethods([]string{s.method.Alg()}), jwt.WithExpirationRequired()}
 	getKey := func(*jwt.Token) (any, error) { return s.verificationKey, nil }
 	if s.isSimple {
 		options = append(options, jwt.WithAudience(strconv.FormatUint(clusterID, 16)))
 		getKey = func(*jwt.Token) (any, error) { return findIssuerKey(parsed.Issuer, state) }
+		if time.Now().Before(extendedTime) {
+			// No expiry time precedes the zero Time.
+			options, expiryTime = append(options, jwt.WithTimeFunc(func() time.Time { return time.Time{} })), extendedTime
+		}
 	}
 	if _, err := jwt.ParseWithClaims(encoded, &parsed, getKey, options...); err != nil {
 		return auth.Identity{}, time.Time{}, err
@@ -87,7 +91,7 @@ func (s *TokenScheme) verifyToken(encoded string, state *auth.State, clusterID u
 	if parsed.ClusterID != "" && parsed.ClusterID != strconv.FormatUint(clusterID, 16) {
 		return auth.Identity{}, time.Time{}, errors.New("the token's revision belongs to the history of another cluster")
 	}
-	return auth.Identity{Name: parsed.Name, Revision: uint64(min(parsed.Revision, math.MaxInt64))}, parsed.ExpiresAt.Time, nil
+	return auth.Identity{Name: parsed.Name, Revision: uint64(min(parsed.Revision, math.MaxInt64))}, extendExpiry(expiryTime, parsed.ExpiresAt.Time, 0), nil
 }
 
 func findIssuerKey(issuer string, state *auth.State) (ed25519.PublicKey, error) {
