@@ -62,7 +62,7 @@ func (s *Server) executeWithinQuotas(ctx context.Context, client budget.ClientID
 		result, err := s.Executor.ExecuteTxn(tenant.AttachQuotaCheck(ctx, check), client, request)
 		growth.FinishWrite(errors.Is(err, consensus.ErrTimeout) || errors.Is(err, consensus.ErrLeaderChanged) || errors.Is(err, consensus.ErrStopped))
 		if errors.Is(err, tenant.ErrAllowanceExceeded) {
-			if err := s.Tenants.PrepareRetry(ctx, rejectionCount); err != nil {
+			if err := s.Tenants.PrepareRetry(ctx, request, rejectionCount); err != nil {
 				return nil, err
 			}
 		} else if !errors.Is(err, tenant.ErrQuotaChanged) {

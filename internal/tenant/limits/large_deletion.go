@@ -41,11 +41,12 @@ func (s *deletionSkipper) skipDeletion(ctx context.Context, after mvcc.Sequence)
 		if _, isCounted := s.storedBytes[owner]; isCounted || !slices.ContainsFunc(deleted.Ranges, overlapsPrefix) {
 			continue
 		}
-		sizeBytes, isComplete, err := s.meter.countPrefix(ctx, owner.Prefix, s.revision, s.pin, s.stepCount)
+		count := prefixCount{nextKey: owner.Prefix}
+		isComplete, err := s.meter.countPrefix(ctx, owner.Prefix, &count, s.revision, s.pin, s.stepCount)
 		if err != nil || !isComplete {
 			return after, err
 		}
-		s.storedBytes[owner] = sizeBytes
+		s.storedBytes[owner] = count.sizeBytes
 	}
 	return mvcc.AtRevision(after.Revision), nil
 }

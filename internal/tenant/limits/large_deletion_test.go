@@ -32,7 +32,8 @@ func TestMeterDoesNotReadAllEventsOfALargeDeletion(t *testing.T) {
 			}
 			meter, accounts := newStorageMeter(f.Store, admission.NewScheduler(1), func() bool { return false }), newAccountSet(&tenants, &accountSet{})
 			defer func() { meter.pin.Release() }()
-			require.NoError(t, meter.advanceRevision(t.Context(), accounts))
+			_, err := meter.updateSizes(t.Context(), func() *accountSet { return accounts }, func(*prefixUsage) bool { return true }, latestRevision)
+			require.NoError(t, err)
 			f.Put("z/0", "before")
 			f.Apply(mvcctest.NewDeleteRange(mvcc.NewKeyRange([]byte(deleted[0]), []byte(deleted[1]))))
 			f.Put("m/0", "after")

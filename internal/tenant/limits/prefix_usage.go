@@ -17,6 +17,8 @@ type prefixUsage struct {
 	// queue is held by the first of the writes that did not fit. writeFinished has that write as its only receiver.
 	queue         *semaphore.Weighted
 	writeFinished wait.Signal
+	// partialCount is the unfinished count at storageMeter.revision, or nil.
+	partialCount *prefixCount
 
 	// mutex protects the fields below.
 	mutex sync.Mutex

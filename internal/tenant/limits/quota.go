@@ -42,6 +42,16 @@ func (g Growth) FinishWrite(isOutcomeUnknown bool) {
 	}
 }
 
+// includesPrefix reports whether an account of g has usage.
+func (g Growth) includesPrefix(usage *prefixUsage) bool {
+	for owner := range g {
+		if owner.storage == usage {
+			return true
+		}
+	}
+	return false
+}
+
 // tryReserve reserves all of g or nothing. It fails for a prefix with waiting writes, unless the caller is the first of them.
 func (g Growth) tryReserve(isFirstWaiter bool) bool {
 	reserved := Growth{}
@@ -91,7 +101,8 @@ func (l *Limiter) measureUncountedWrites(ctx context.Context, growth Growth) err
 	for owner := range growth {
 		if sizes := owner.storage.getSizes(); sizes.isMeasured && !sizes.isGrowthCounted {
 			revision, _ := l.meter.store.GetRevisions()
-			return l.meter.waitForRevision(ctx, revision, l.getAccounts)
+			_, err := l.meter.updateSizes(ctx, l.getAccounts, growth.includesPrefix, revision)
+			return err
 		}
 	}
 	return nil
@@ -111,12 +122,13 @@ func (l *Limiter) newQuotaCheck(accounts *accountSet, growth Growth) tenant.Quot
 	return check
 }
 
-// PrepareRetry follows tenant.ErrAllowanceExceeded. rejectionCount includes that rejection.
-func (l *Limiter) PrepareRetry(ctx context.Context, rejectionCount int) error {
+// PrepareRetry follows tenant.ErrAllowanceExceeded for request. rejectionCount includes that rejection.
+func (l *Limiter) PrepareRetry(ctx context.Context, request *pb.TxnRequest, rejectionCount int) error {
 	if rejectionCount >= maxRejectionCount {
 		return errQuotaContention
 	}
-	return l.UpdateStoredSizes(ctx)
+	_, err := l.meter.updateSizes(ctx, l.getAccounts, l.getAccounts().computeGrowth(request, getPutSizeBytes).includesPrefix, latestRevision)
+	return err
 }
 
 // reserveInOrder reserves growth after the earlier writes of its prefixes have ended, while later ones wait. Stored bytes alone then decide.
@@ -139,7 +151,7 @@ func (l *Limiter) reserveInOrder(ctx context.Context, client budget.ClientID, re
 			return cmp.Or(context.Cause(queueContext), err)
 		}
 	}
-	if err := l.checkStoredBytes(ctx, client, request, accounts); err != nil {
+	if err := l.checkStoredBytes(ctx, client, request, accounts, growth); err != nil {
 		return err
 	}
 	for owner, sizeBytes := range growth {
@@ -149,8 +161,8 @@ func (l *Limiter) reserveInOrder(ctx context.Context, client budget.ClientID, re
 }
 
 // checkStoredBytes requires that no write of this member to the prefixes of request is in progress.
-func (l *Limiter) checkStoredBytes(ctx context.Context, client budget.ClientID, request *pb.TxnRequest, accounts *accountSet) error {
-	if measured, err := l.meter.updateSizes(ctx, l.getAccounts); err != nil {
+func (l *Limiter) checkStoredBytes(ctx context.Context, client budget.ClientID, request *pb.TxnRequest, accounts *accountSet, growth Growth) error {
+	if measured, err := l.meter.updateSizes(ctx, l.getAccounts, growth.includesPrefix, latestRevision); err != nil {
 		return err
 	} else if measured != accounts {
 		return errObsoleteDecision

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -22,6 +23,8 @@ const (
 	measurementInterval = 50 * time.Millisecond
 	// stepItemCount is the number of keys or events that one step reads.
 	stepItemCount = 4096
+	// countStepsPerAdvance bounds how long the count of one prefix delays the measurements of the others.
+	countStepsPerAdvance = 2
 )
 
 // storageMeter counts the keys of each prefix once, and then follows the store's events. It adds no work to apply.
@@ -30,13 +33,19 @@ type storageMeter struct {
 	scheduler *admission.Scheduler
 	// isFollowing is Cluster.IsFollowing.
 	isFollowing func() bool
-	// lock protects the fields below, and prefixSizes.storedBytes against other writers.
+	// lock protects the fields below, prefixUsage.partialCount, and prefixSizes.storedBytes against other writers.
 	lock *semaphore.Weighted
 	// revision is 0 if the prefixes must be counted again. Otherwise pin keeps the later events readable.
 	revision mvcc.Revision
 	pin      *mvcc.Pin
 	// storeGeneration is the store's generation at revision.
 	storeGeneration uint32
+}
+
+// prefixCount is the size of the keys of a prefix that precede nextKey.
+type prefixCount struct {
+	nextKey   []byte
+	sizeBytes int64
 }
 
 func newStorageMeter(store *mvcc.Store, scheduler *admission.Scheduler, isFollowing func() bool) *storageMeter {
@@ -56,29 +65,27 @@ func (l *Limiter) MeasureStorage(ctx context.Context, logger *slog.Logger) {
 
 // UpdateStoredSizes brings the size of each prefix to the store's revision.
 func (l *Limiter) UpdateStoredSizes(ctx context.Context) error {
-	_, err := l.meter.updateSizes(ctx, l.getAccounts)
+	_, err := l.meter.updateSizes(ctx, l.getAccounts, func(*prefixUsage) bool { return true }, latestRevision)
 	return err
 }
 
-// updateSizes returns the accounts that it has measured. It gets them under the lock, so no measured prefix misses an event.
-func (m *storageMeter) updateSizes(ctx context.Context, getAccounts func() *accountSet) (*accountSet, error) {
-	if err := m.lock.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer m.lock.Release(1)
-	return m.updateSizesLocked(ctx, getAccounts)
-}
+// latestRevision is the minRevision that no earlier measurement has.
+const latestRevision mvcc.Revision = math.MaxInt64
 
-// waitForRevision is updateSizes, unless the sizes are those of minRevision or later. Concurrent callers so share a measurement.
-func (m *storageMeter) waitForRevision(ctx context.Context, minRevision mvcc.Revision, getAccounts func() *accountSet) (err error) {
-	if err := m.lock.Acquire(ctx, 1); err != nil {
-		return err
+// updateSizes returns once each prefix that isNeeded has the size of minRevision or later, or that of a new measurement.
+// It returns the accounts that it has measured. It gets them under the lock, so no measured prefix misses an event.
+func (m *storageMeter) updateSizes(ctx context.Context, getAccounts func() *accountSet, isNeeded func(*prefixUsage) bool, minRevision mvcc.Revision) (accounts *accountSet, err error) {
+	isPartial := func(owner *account) bool { return owner.storage.partialCount != nil && isNeeded(owner.storage) }
+	for hasPartialCount := true; hasPartialCount && err == nil; m.lock.Release(1) {
+		if err := m.lock.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		if accounts = getAccounts(); m.revision < minRevision || slices.ContainsFunc(accounts.byPrefix, isPartial) {
+			accounts, err = m.updateSizesLocked(ctx, getAccounts)
+		}
+		hasPartialCount = slices.ContainsFunc(accounts.byPrefix, isPartial)
 	}
-	defer m.lock.Release(1)
-	if m.revision < minRevision {
-		_, err = m.updateSizesLocked(ctx, getAccounts)
-	}
-	return err
+	return accounts, err
 }
 
 func (m *storageMeter) updateSizesLocked(ctx context.Context, getAccounts func() *accountSet) (*accountSet, error) {
@@ -96,7 +103,7 @@ func (m *storageMeter) updateSizesLocked(ctx context.Context, getAccounts func()
 	}
 }
 
-// advanceRevision changes nothing if it fails.
+// advanceRevision changes nothing if it fails. A prefix whose count does not end keeps its earlier measurement, and gets a partialCount.
 func (m *storageMeter) advanceRevision(ctx context.Context, accounts *accountSet) error {
 	// These copies precede the revision, which therefore includes the writes of their finishedBytes and their growthCount, and all uncounted ones.
 	isGrowthCounted := m.store.GetFormat() >= version.Format5 && !m.isFollowing()
@@ -117,28 +124,50 @@ func (m *storageMeter) advanceRevision(ctx context.Context, accounts *accountSet
 	defer func() { pin.Release() }()
 	canFollowEvents := m.revision != 0 && generation == m.storeGeneration
 	skipper := &deletionSkipper{meter: m, accounts: accounts, revision: revision, pin: pin, storedBytes: map[*account]int64{}}
+	counts := resumeCounts(sizes, canFollowEvents)
 	if canFollowEvents {
 		err = m.visitSizeChanges(ctx, revision, skipper, func(key []byte, addedBytes int64) {
-			if owner := accounts.findAccount(key); owner != nil {
+			if owner := accounts.findAccount(key); owner != nil && counts[owner] == nil {
 				sizes[owner].storedBytes += addedBytes
+			} else if owner != nil && bytes.Compare(key, counts[owner].nextKey) < 0 {
+				counts[owner].sizeBytes += addedBytes
 			}
 		})
 	}
 	for owner, measured := range sizes {
-		if storedBytes, isCounted := skipper.storedBytes[owner]; isCounted {
+		storedBytes, isComplete := skipper.storedBytes[owner]
+		if count := counts[owner]; !isComplete && count != nil && err == nil {
+			isComplete, err = m.countPrefix(ctx, owner.Prefix, count, revision, pin, countStepsPerAdvance)
+			storedBytes = count.sizeBytes
+		}
+		if isComplete {
 			measured.storedBytes = storedBytes
-		} else if err == nil && (!canFollowEvents || !measured.isMeasured) {
-			measured.storedBytes, _, err = m.countPrefix(ctx, owner.Prefix, revision, pin, math.MaxInt)
+			delete(counts, owner)
 		}
 	}
 	if err != nil {
 		return err
 	}
 	for owner, measured := range sizes {
-		owner.storage.recordMeasurement(revision, measured)
+		if owner.storage.partialCount = counts[owner]; counts[owner] == nil {
+			owner.storage.recordMeasurement(revision, measured)
+		}
 	}
 	m.revision, m.storeGeneration, m.pin, pin = revision, generation, pin, m.pin
 	return nil
+}
+
+// resumeCounts returns a copy of the count of each prefix whose size does not follow from the events alone.
+func resumeCounts(sizes map[*account]*prefixSizes, canFollowEvents bool) map[*account]*prefixCount {
+	counts := map[*account]*prefixCount{}
+	for owner, measured := range sizes {
+		if partial := owner.storage.partialCount; partial != nil && canFollowEvents {
+			counts[owner] = new(*partial)
+		} else if !canFollowEvents || !measured.isMeasured {
+			counts[owner] = &prefixCount{nextKey: owner.Prefix}
+		}
+	}
+	return counts
 }
 
 // updateGrowthCount keeps the earlier count while the store has not published the writes of the current one.
@@ -176,21 +205,22 @@ func (m *storageMeter) visitSizeChanges(ctx context.Context, through mvcc.Revisi
 	return err
 }
 
-func (m *storageMeter) countPrefix(ctx context.Context, prefix []byte, revision mvcc.Revision, pin *mvcc.Pin, maxStepCount int) (sizeBytes int64, isComplete bool, err error) {
-	for nextKey := prefix; bytes.HasPrefix(nextKey, prefix) && err == nil; pin.Renew() {
+// countPrefix adds the next keys of prefix to count.
+func (m *storageMeter) countPrefix(ctx context.Context, prefix []byte, count *prefixCount, revision mvcc.Revision, pin *mvcc.Pin, maxStepCount int) (isComplete bool, err error) {
+	for ; bytes.HasPrefix(count.nextKey, prefix) && err == nil; pin.Renew() {
 		if maxStepCount--; maxStepCount < 0 {
-			return 0, false, nil
+			return false, nil
 		}
 		err = m.scheduler.RunStep(ctx, admission.ShortRangeRead, admission.NoClient, func() (err error) {
-			_, nextKey, err = m.store.VisitVersionsInStep(mvcc.KeyRange{Start: nextKey}, mvcc.AtRevision(revision), stepItemCount, func(version *mvcc.Version) bool {
+			_, count.nextKey, err = m.store.VisitVersionsInStep(mvcc.KeyRange{Start: count.nextKey}, mvcc.AtRevision(revision), stepItemCount, func(version *mvcc.Version) bool {
 				hasPrefix := bytes.HasPrefix(version.Key, prefix)
 				if hasPrefix {
-					sizeBytes += version.GetSizeBytes()
+					count.sizeBytes += version.GetSizeBytes()
 				}
 				return hasPrefix
 			})
 			return err
 		})
 	}
-	return sizeBytes, true, err
+	return true, err
 }
