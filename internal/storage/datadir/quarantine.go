@@ -19,8 +19,13 @@ func (d *Directory) quarantineUnreplacedGenerations(numbers []uint64) error {
 	if isReplacement, err := d.hasMarker(d.getMarkerPath(generationPrefix, d.generationNumber, replacementMarkerName)); isReplacement || err != nil {
 		return err
 	}
+	// Earlier releases write no replacement marker, but a member's snapshot is unconfirmed until it has removed its predecessor.
+	isCopy, err := d.IsUnconfirmedCopy()
+	if err != nil {
+		return err
+	}
 	for _, number := range numbers {
-		if number < d.generationNumber {
+		if isReplaced := isCopy && number == d.generationNumber-1; number < d.generationNumber && !isReplaced {
 			if err := d.renameToQuarantine(number); err != nil {
 				return err
 			}

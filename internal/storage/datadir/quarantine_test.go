@@ -29,6 +29,16 @@ func TestQuarantineKeepsEarlierOnesUntilTheyAreRecovered(t *testing.T) {
 	require.Equal(t, []uint64{3}, parseNumbers(names, quarantinePrefix))
 }
 
+func TestOpenRemovesTheGenerationThatASnapshotOfAnEarlierReleaseHasReplaced(t *testing.T) {
+	fs := vfs.NewMem()
+	require.NoError(t, errors.Join(openDirectory(t, fs, "data").Close(), fs.MkdirAll("data/generation-2", 0o700), fs.MkdirAll("data/generation-3", 0o700)))
+	require.NoError(t, diskio.ReplaceFile(fs, "data/generation-3/"+copyMarkerName, []byte("7")))
+	requireUnrecovered(t, openDirectory(t, fs, "data"), "data/corrupt-1")
+	names, err := fs.List("data")
+	require.NoError(t, err)
+	require.Equal(t, []uint64{3}, parseNumbers(names, generationPrefix))
+}
+
 func TestOpenKeepsALowerGenerationThatNoneHasReplaced(t *testing.T) {
 	fs := vfs.NewMem()
 	directory := openDirectory(t, fs, "data")
