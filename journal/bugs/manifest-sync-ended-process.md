@@ -8,6 +8,11 @@
 
 **Cost.** The memory of one edit, or briefly of a new manifest.
 
-**Limit.** A failed sync of the marker or the directory, when Pebble switches to a new manifest, still ends the process. Neither has bytes to write again. The next start loses nothing.
+**Still open.** A failed sync of the directory still ends the process when Pebble switches to a new manifest, after each 4 MiB of edits. The next start loses nothing.
+Pebble 2.1.7 calls `Fatalf` for the sync before it creates the marker, and panics for the one after it. Three designs were rejected by reading its source:
 
-**Test.** `TestManifestIsWrittenAgainAfterASyncFindsNoSpace`.
+- A repeated sync proves nothing, and a directory has no bytes to write again. Pebble would then delete its old manifest for one whose name may not be durable.
+- Ignoring the second error is safe once the marker has been synced. But a wrapper cannot tell that sync from a concurrent one for a new table, whose error it must return.
+- A manifest that never changes grows without a bound, and so do each start and each checkpoint.
+
+**Tests.** `TestManifestIsWrittenAgainAfterASyncFindsNoSpace`. `TestIndexSurvivesAFullDirectorySyncWhileItChangesManifests` is expected to fail.

@@ -8,7 +8,7 @@
 
 **Fix.** A start also removes the direct predecessor of a generation that has the marker `unconfirmed`, which releases from 0.3.0 on write into every received snapshot.
 
-**Cost.** A generation that an operator puts back is deleted if it has that number, while the snapshot is unconfirmed. The number of a `corrupt-N` is never that one, because an empty generation follows it.
+**Cost.** A generation that an operator puts back is deleted if it has that number, while the snapshot is unconfirmed. A quarantine does not get that number, because an empty generation follows it.
 A kill of an earlier release during a discard or a restore still leaves a `corrupt-N`, which an operator can delete.
 
 **Test.** `TestOpenRemovesTheGenerationThatASnapshotOfAnEarlierReleaseHasReplaced` in `datadir`.
