@@ -344,3 +344,48 @@ func TestReportIsNotSentIfAuthIsEnabledMeanwhile(t *testing.T) {
 	require.NoError(t, queryWriter.Close())
 	caller.Wait()
 }
+
+func TestLaggingMemberDeclaresNoVoterLostForACallerThatAnotherVoterRefuses(t *testing.T) {
+	t.Parallel()
+	for name, isDeletedUser := range map[string]bool{"anonymous": false, "deleted administrator": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := addUsers(t, membertest.StartCluster(t, 3, "--bcrypt-cost=4"))
+			lost, current, lagging := c.members[0], c.members[1], c.members[2]
+			refused, root := &http.Request{Header: http.Header{}}, &http.Request{Header: http.Header{}}
+			root.SetBasicAuth("root", testPassword)
+			if isDeletedUser {
+				refused.SetBasicAuth("alice", testPassword)
+				c.requireSuccess(c.root.UserGrantRole(c.ctx, "alice", "root"))
+				c.requireSuccess(c.root.AuthEnable(c.ctx))
+			}
+			lagging.WaitUntilReady()
+			lagging.Stop()
+			if lost.WaitUntilReady(); isDeletedUser {
+				c.requireSuccess(c.root.UserDelete(c.ctx, "alice"))
+			} else {
+				c.requireSuccess(c.root.AuthEnable(c.ctx))
+			}
+			current.WaitUntilReady()
+			lost.Stop()
+			current.Stop()
+			// Without their witnesses, the survivors elect no leader.
+			for _, member := range []*membertest.Member{current, lagging} {
+				require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(member.DataDirectory), "witness")))
+				member.Start()
+			}
+			declareLost := func(member *membertest.Member, caller *http.Request) (statusCode int, body string) {
+				require.Eventually(t, func() bool {
+					statusCode, body = sendHTTPRequest(c.ctx, member, "DELETE "+api.LostMembersPath+"?member="+lost.Name, "", caller.Header)
+					return statusCode != 0 && statusCode != http.StatusServiceUnavailable
+				}, testTimeout, 10*time.Millisecond)
+				return statusCode, body
+			}
+			statusCode, body := declareLost(lagging, refused)
+			require.Equal(t, http.StatusConflict, statusCode, body)
+			require.Contains(t, body, "has newer users and roles")
+			statusCode, body = declareLost(current, root)
+			require.Equal(t, http.StatusOK, statusCode, body)
+		})
+	}
+}

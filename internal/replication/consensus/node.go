@@ -64,12 +64,13 @@ type Node struct {
 	// callers reports the members that dial this one while it has no identity.
 	callers chan callingMember
 
-	view        atomic.Pointer[view]
-	callHandler atomic.Pointer[LeaderCallHandler]
-	callSlots   chan struct{}
-	proposals   sync.Pool
-	suspension  suspensionView
-	voterProbe  voterProbe
+	view           atomic.Pointer[view]
+	callHandler    atomic.Pointer[LeaderCallHandler]
+	getAuthVersion atomic.Pointer[func() AuthVersion]
+	callSlots      chan struct{}
+	proposals      sync.Pool
+	suspension     suspensionView
+	voterProbe     voterProbe
 
 	// nextRead is non-nil while a linearizable read waits for mutex.
 	nextRead atomic.Pointer[sharedRead]

@@ -98,6 +98,7 @@ func NewServer(options Options) *Server {
 	server.leaderPresence.renewContext(server.stopping)
 	server.redirection.initializeLifetimes(server.stopping)
 	firstPresence := server.leaderPresence.getContext()
+	server.Node.PublishAuthVersion(server.getAuthVersion)
 	server.goroutines.Go(server.monitorLeader)
 	server.goroutines.Go(server.monitorStalls)
 	server.goroutines.Go(server.monitorAuthState)
