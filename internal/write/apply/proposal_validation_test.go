@@ -1,6 +1,7 @@
 package apply_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"math"
 	"math/rand/v2"
@@ -158,11 +159,13 @@ func (g requestGenerator) sendClientRequest() {
 
 func (g requestGenerator) drawChange(revision mvcc.Revision) changes.Change {
 	change := changes.Change{
-		Kind: changes.Kind(1 + g.IntN(int(changes.SetTenants))), Revision: revision, CreateRevision: 1 + mvcc.Revision(g.Int64N(2)), Version: g.drawInteger(),
+		Kind: changes.Kind(1 + g.IntN(int(changes.StageAuth))), Revision: revision, CreateRevision: 1 + mvcc.Revision(g.Int64N(2)), Version: g.drawInteger(),
 		TTLSeconds: g.drawInteger(), Lease: mvcc.LeaseID(g.drawInteger()), Key: g.drawBytes(), Value: g.drawBytes(), ValueSizeBytes: g.drawInteger(),
 	}
 	if g.IntN(8) == 0 {
 		change.Revision = mvcc.Revision(g.Int64N(4))
+	} else if g.IntN(64) == 0 {
+		change.Revision = mvcc.Revision(g.drawInteger())
 	}
 	var err error
 	switch change.Kind {
@@ -173,6 +176,11 @@ func (g requestGenerator) drawChange(revision mvcc.Revision) changes.Change {
 			Users: []*authpb.User{{Name: g.drawBytes(), Roles: []string{g.drawText(), g.drawText()}}},
 			Roles: []*authpb.Role{{Name: g.drawBytes(), KeyPermission: []*authpb.Permission{{Key: g.drawBytes(), RangeEnd: g.drawBytes()}}}},
 		})
+		if g.IntN(4) == 0 {
+			change.Version = g.drawInteger()
+		}
+	case changes.StagePut:
+		change.Value = drawElement(g, change.Value, bytes.Repeat(change.Value, 20))
 	case changes.SetTenants:
 		change.Value, err = json.Marshal([]tenant.Settings{{Name: g.drawText(), Weight: uint16(g.drawInteger()), Prefix: g.drawBytes()}})
 	default:
