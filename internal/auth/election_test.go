@@ -44,6 +44,19 @@ func TestLockThatLosesItsAuthorizationDeletesItsKey(t *testing.T) {
 	}
 }
 
+func TestRefusedLockLeavesNoLeaseOfItsOwn(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	locks, alice := v3lockpb.NewLockClient(c.dialMember(c.members[0])), c.authenticateUser(c.members[0], "alice")
+	granted, err := c.root.Grant(c.ctx, 3600)
+	require.NoError(t, err)
+	c.requireDenial(locks.Lock(alice, &v3lockpb.LockRequest{Name: []byte("/forbidden"), Lease: int64(granted.ID)}))
+	c.requireDenial(locks.Lock(alice, &v3lockpb.LockRequest{Name: []byte("/forbidden")}))
+	listed, err := c.root.Leases(c.ctx)
+	require.NoError(t, err)
+	require.Equal(t, []clientv3.LeaseStatus{{ID: granted.ID}}, listed.Leases)
+}
+
 func TestObserveOutlivesItsToken(t *testing.T) {
 	t.Parallel()
 	const tokenLifetime = 2 * time.Second

@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/server/api"
 	"levee.example/levee/internal/server/election/v3electionpb"
@@ -17,11 +19,18 @@ import (
 const detachedWriteTimeout = 10 * time.Second
 
 // acquireName puts the key NAME/LEASE, and waits until it is the oldest of NAME/*. It returns errKeyDeleted if the key is gone by then.
-func (c call) acquireName(name, value []byte, leaseID int64, errKeyDeleted error) (*v3electionpb.LeaderKey, *pb.ResponseHeader, error) {
-	leaseID, err := c.resolveLease(leaseID)
-	if err != nil {
+func (c call) acquireName(name, value []byte, leaseID int64, errKeyDeleted error) (_ *v3electionpb.LeaderKey, _ *pb.ResponseHeader, err error) {
+	grantsLease := leaseID == 0
+	if leaseID, err = c.resolveLease(leaseID); err != nil {
 		return nil, nil, err
 	}
+	defer func() {
+		// After Unavailable, a caller that still waits should reach another member at once.
+		mapError := c.service.methodsByName[pb.KV_Txn_FullMethodName].MapError
+		if grantsLease && err != nil && (c.ctx.Err() != nil || status.Code(mapError(err)) != codes.Unavailable) {
+			c.revokeLease(leaseID)
+		}
+	}()
 	entry := &v3electionpb.LeaderKey{Name: name, Key: fmt.Appendf(nil, "%s/%x", name, leaseID), Lease: leaseID}
 	mayRetryCleanup := c.service.isKeyReuseRecorded()
 	writeRevision, err := c.writeQueueKey(entry, value)
@@ -87,6 +96,14 @@ func (c call) executeDetachedTxn(request *pb.TxnRequest) (*pb.TxnResponse, error
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), detachedWriteTimeout)
 	defer cancel()
 	return call{service: c.service, stream: c.stream, ctx: ctx}.executeTxn(request)
+}
+
+// revokeLease ends a lease of resolveLease, which the caller of a failed call never learns. If that fails, the lease expires.
+func (c call) revokeLease(leaseID int64) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(api.AttachRootIdentity(c.ctx)), detachedWriteTimeout)
+	defer cancel()
+	c.ctx = ctx
+	_ = invokeMethod(c, pb.Lease_LeaseRevoke_FullMethodName, &pb.LeaseRevokeRequest{ID: leaseID}, func(*pb.LeaseRevokeResponse) error { return nil })
 }
 
 func getFirstKeyValue(result *pb.ResponseOp) *mvccpb.KeyValue {
