@@ -14,6 +14,7 @@ import (
 
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/tenant"
@@ -208,8 +209,13 @@ func TestNoProposedCommandStopsApply(t *testing.T) {
 	t.Parallel()
 	const seedCount, requestCount = 16, 300
 	var proposedKinds []byte
+	var liveVersionCount int64
 	for seed := range uint64(seedCount) {
 		m := applytest.NewMember(t)
+		// The budget limits a copied key, and DefaultMaxKeyBytes that of a client.
+		m.Executor = execute.NewExecutor(execute.Options{
+			Node: m, Applier: m.Applier, Store: m.Store, Space: m, GetSmallestBudgetBytes: func() int64 { return execute.DefaultMaxKeyBytes * budget.BytesPerKeyByte },
+		})
 		g := requestGenerator{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, member: m}
 		for range requestCount {
 			if phase := m.GetFollowStatus().Phase; seed%2 == 0 && (phase == changes.Independent || phase.IsFollowing() && g.IntN(8) > 0) {
@@ -224,12 +230,14 @@ func TestNoProposedCommandStopsApply(t *testing.T) {
 		current, compacted := m.Store.GetRevisions()
 		require.NoError(t, m.Store.VisitEvents(mvcc.Sequence{Revision: compacted + 1}, current, func(event *mvcc.Event) bool {
 			require.LessOrEqual(t, len(event.Version.Key), execute.DefaultMaxKeyBytes, "seed=%d", seed)
+			liveVersionCount += min(event.Version.VersionNumber, 1)
 			return true
 		}))
 		for _, command := range m.Commands {
 			proposedKinds = append(proposedKinds, apply.GetCommandKind(command))
 		}
 	}
+	require.Greater(t, liveVersionCount, int64(seedCount), "too few Puts were admitted")
 	// These are the kinds of docs/formats/commands.md.
 	require.Subset(t, proposedKinds, []byte{1, 2, 3, 4, 5, 6, 8, 9, 10, 22, 23})
 }
