@@ -6,10 +6,10 @@
 
 **Cause.** The newest snapshot below both R and T was in the previous chain. Only a revision that both chains had counted as ambiguous, and only against the chain of that snapshot.
 
-**Fix.** `extract` reads the archive's chains first. A time selects one history, and the revision must be in it. Without a time, every revision before a known rollback is refused. The writer records that the cluster lacked the archive's last write, for a new history that has passed the old one.
+**Fix.** `extract` reads the archive's chains first. A time selects one history, and the revision must be in it. Without a time, every revision before a new history ID is refused, and so is every one before a clone that lacked the archive's last write.
 
-**Cost.** After a rollback, all earlier revisions need `--time`, because nothing shows where the histories part. The error names one. `--revision` reads two segments of each chain.
+**The first fix was incomplete.** It took a new history ID for a harmless reboot unless the cluster was below the archive's last write, or had another. A rolled-back member that had compacted that write, or had repeated it, still got the abandoned history. No comparison can replace that test: the writes that differ can be compacted. Only the member could prove a reboot harmless, by recording the revision at which each history began.
 
-**Limit.** If the new history has passed and compacted the archive's last write, the rollback looks like a reboot. `--revision` alone then gives the archived history, and `--time` still selects correctly.
+**Cost.** After each reboot of a sole member, the earlier revisions need `--time`. The error names one. `--revision` reads two segments of each chain.
 
-**Tests.** `TestRevisionFromBeforeTheSnapshotOfANewHistoryIsRefused`, `TestRestoreAfterARollbackLeavesTwoHistories`, `TestCloneWithTheSameIDsAndOtherWritesStartsAChain`.
+**Tests.** `TestRevisionBeforeAnUnverifiableRollbackNeedsATime`, `TestRevisionsBeforeARebootRemainRestorable`, `TestRevisionFromBeforeTheSnapshotOfANewHistoryIsRefused`, `TestRestoreAfterARollbackLeavesTwoHistories`, `TestCloneWithTheSameIDsAndOtherWritesStartsAChain`.

@@ -22,12 +22,13 @@ type chain struct {
 
 // mayHaveOtherHistory reports whether the revisions of c can differ from the same ones of previous, which is the chain before it.
 func (c chain) mayHaveOtherHistory(previous chain) bool {
-	return c.first.ClusterID != previous.last.ClusterID || c.first.isRollbackOf(previous.last) || c.first.HasDiverged
+	return c.first.ClusterID != previous.last.ClusterID || c.mayHaveGoneBack(previous)
 }
 
-// hasGoneBack reports whether the cluster is known to have lost writes of previous. Nothing shows how many.
-func (c chain) hasGoneBack(previous chain) bool {
-	return c.first.HasDiverged || c.first.isRollbackOf(previous.last) && c.first.AfterRevision < previous.lastRevision
+// mayHaveGoneBack reports whether the cluster may have lost writes of previous, and reused their revisions.
+// No comparison can exclude that after a new history ID: the writes that differ can be compacted, and the last ones equal.
+func (c chain) mayHaveGoneBack(previous chain) bool {
+	return c.first.HasDiverged || c.first.isRollbackOf(previous.last)
 }
 
 // findBase returns the newest snapshot from which c reaches revision.
@@ -102,17 +103,17 @@ func selectHistory(chains []chain, point time.Time) ([]chain, error) {
 	return nil, fmt.Errorf("%w: it does not show which history the cluster had at %s; the nearest values of --time that select one are %v", ErrNotArchived, FormatTime(point), neighborTimes)
 }
 
-// listBases returns a snapshot of each chain that reaches revision, newest first. It fails if the cluster has lost the writes of one of those.
+// listBases returns a snapshot of each chain that reaches revision, newest first. It fails if the cluster may have lost the writes of one of those.
 func listBases(chains []chain, revision mvcc.Revision) (bases []Snapshot, _ error) {
-	hasGoneBack := false
+	mayHaveGoneBack := false
 	for index, c := range slices.Backward(chains) {
-		if base, isFound := c.findBase(revision); isFound && hasGoneBack {
-			return nil, fmt.Errorf("%w: the cluster went back after revision %d, so two histories can have revision %d; add --time %s for the earlier one, or a time of the later",
+		if base, isFound := c.findBase(revision); isFound && mayHaveGoneBack {
+			return nil, fmt.Errorf("%w: after revision %d, the cluster started from a disk that may be an old copy, so two histories can have revision %d; add --time %s for the earlier one, or a time of the later",
 				ErrNotArchived, c.lastRevision, revision, FormatTime(c.endTime))
 		} else if isFound {
 			bases = append(bases, base)
 		}
-		hasGoneBack = hasGoneBack || index > 0 && c.hasGoneBack(chains[index-1])
+		mayHaveGoneBack = mayHaveGoneBack || index > 0 && c.mayHaveGoneBack(chains[index-1])
 	}
 	return bases, nil
 }
