@@ -17,6 +17,7 @@ import (
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot/archive"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
+	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/lease"
 )
 
@@ -41,7 +42,7 @@ type ReplayOptions struct {
 	ReportProgress              ProgressFunc
 }
 
-// Replay writes and syncs a backup that has the changes of options.ReadChanges, and no history.
+// Replay writes and syncs a backup that has the changes of options.ReadChanges, and neither history nor alarms.
 func Replay(ctx context.Context, options ReplayOptions) error {
 	file, err := openBackupFile(ctx, options.BackupPath, options.ReportProgress)
 	if err != nil {
@@ -78,8 +79,21 @@ func (r *restorer) replayFile(ctx context.Context, file *backupFile, options Rep
 		if err := r.endReplayedLoad(); err != nil {
 			return err
 		}
+		if err := r.removeAlarms(); err != nil {
+			return err
+		}
 		return r.saveBackup(ctx, options.OutputPath)
 	})
+}
+
+// removeAlarms is needed because no change records the end of an alarm. Export would take a fence for the proof that no later revision exists.
+func (r *restorer) removeAlarms() error {
+	writer := r.store.BeginWrite()
+	defer writer.Abort()
+	if err := apply.ClearAlarms(r.store, writer); err != nil {
+		return err
+	}
+	return writer.Commit(r.store.GetAppliedState())
 }
 
 func (r *restorer) importChanges(ctx context.Context, options ReplayOptions, c *changeImporter) error {
