@@ -1,9 +1,9 @@
-# `restore-prefix` failed with a `--max-txn-ops` below 64
+# `restore-prefix` failed with a low `--max-txn-ops` or `--max-request-bytes`
 
-**Found by** the backup tester, by reading.
+**Found by** the backup tester, by reading, and for the bytes by a test of tenants' quotas.
 
-**Cause.** Each transaction had up to 64 operations, so every repetition failed too.
+**Cause.** Each transaction had up to 64 operations and 256 KiB, so every repetition failed too.
 
-**Fix.** A transaction that is refused for its operations is halved. That costs extra requests only on such a cluster.
+**Fix.** A transaction that is refused for either limit is halved. That costs extra requests only on such a cluster.
 
-**Test.** `TestPrefixIsRestoredWithinALowLimitOfOperations`.
+**Tests.** `TestPrefixIsRestoredWithinALowLimitOfOperations`, `TestPrefixIsRestoredWithinALowLimitOfRequestBytes`.

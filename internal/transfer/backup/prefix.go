@@ -214,12 +214,13 @@ func (r *prefixRestorer) commitOperations(ctx context.Context) error {
 	return nil
 }
 
-// commitInParts halves a transaction that exceeds the cluster's --max-txn-ops.
+// commitInParts halves a transaction that exceeds the cluster's --max-txn-ops or --max-request-bytes.
 func (r *prefixRestorer) commitInParts(ctx context.Context, operations []clientv3.Op) error {
 	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	_, err := r.Client.Txn(requestContext).Then(operations...).Commit()
-	if middle := len(operations) / 2; errors.Is(err, rpctypes.ErrTooManyOps) && middle > 0 {
+	isTooLarge := errors.Is(err, rpctypes.ErrTooManyOps) || errors.Is(err, rpctypes.ErrRequestTooLarge)
+	if middle := len(operations) / 2; isTooLarge && middle > 0 {
 		if err := r.commitInParts(ctx, operations[:middle]); err != nil {
 			return err
 		}

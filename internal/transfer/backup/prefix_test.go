@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,11 +14,20 @@ import (
 
 func TestPrefixIsRestoredWithinALowLimitOfOperations(t *testing.T) {
 	t.Parallel()
+	runPrefixRestore(t, "--max-txn-ops=2", "value")
+}
+
+func TestPrefixIsRestoredWithinALowLimitOfRequestBytes(t *testing.T) {
+	t.Parallel()
+	runPrefixRestore(t, "--max-request-bytes=65536", strings.Repeat("v", 60000))
+}
+
+func runPrefixRestore(t *testing.T, memberFlag, value string) {
 	const keyCount = 11
-	member := membertest.StartCluster(t, 1, "--max-txn-ops=2")[0]
+	member := membertest.StartCluster(t, 1, memberFlag)[0]
 	client := member.NewClient()
 	for index := range keyCount {
-		_, err := client.Put(t.Context(), fmt.Sprint("/a/", index), "value")
+		_, err := client.Put(t.Context(), fmt.Sprint("/a/", index), value)
 		require.NoError(t, err)
 	}
 	options := backup.PrefixOptions{Client: client, BackupPath: member.SaveBackup(), Prefix: "/a/"}
