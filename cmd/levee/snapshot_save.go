@@ -67,7 +67,7 @@ func newSnapshotSaveCommand() *cobra.Command {
 		}
 		client := clientv3.Config{
 			Endpoints: urls, TLS: tlsConfig, DialKeepAliveTime: keepaliveInterval, DialKeepAliveTimeout: keepaliveInterval,
-			DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(disableWaitForReady)},
+			DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(disableWaitForReady), snapshot.LimitDownloadStalls(snapshot.DownloadStallTimeout)},
 		}
 		if arguments[0] == "-" {
 			return writeBackupToOutput(ctx, client, command, *format)

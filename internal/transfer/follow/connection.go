@@ -22,6 +22,7 @@ import (
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 const (
@@ -77,7 +78,7 @@ func openConnection(role string, cluster Cluster, reporter *reporter, extraOptio
 			DialOptions: append([]grpc.DialOption{
 				grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)), grpc.WithConnectParams(reconnection),
 				grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithStaticConnWindowSize(connectionWindowBytes),
-				grpc.WithChainUnaryInterceptor(c.checkUnaryResponse),
+				grpc.WithChainUnaryInterceptor(c.checkUnaryResponse), snapshot.LimitDownloadStalls(snapshot.DownloadStallTimeout),
 			}, extraOptions...),
 		})
 		if err != nil {
