@@ -39,9 +39,24 @@ func TestOnlyAFewSingleWatchesOfAllKeysBypassTheScheduler(t *testing.T) {
 	for range maxBackupStreamCount {
 		f.startBackupWatch(newAllKeysRequest(0))
 	}
+	// The stream with two watches keeps the slot of its first.
+	require.Equal(t, maxBackupStreamCount-1, f.countBackupWatchers())
+}
+
+func TestStreamsWithoutAWatchOfAllKeysDoNotDisplaceABackup(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{MonitorInterval: time.Hour})
+	for range maxBackupStreamCount {
+		f.startBackupWatch()
+		f.startBackupWatch(newPrefixRequest("key/", 0))
+	}
+	f.startBackupWatch(newAllKeysRequest(0))
+	require.Equal(t, 1, f.countBackupWatchers())
+}
+
+func (f *fixture) countBackupWatchers() (backupCount int) {
 	f.hub.mutex.Lock()
 	defer f.hub.mutex.Unlock()
-	backupCount := 0
 	for s := range f.hub.streams {
 		for _, w := range s.watchers {
 			if w.isBackup() {
@@ -49,5 +64,5 @@ func TestOnlyAFewSingleWatchesOfAllKeysBypassTheScheduler(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, maxBackupStreamCount-2, backupCount)
+	return backupCount
 }

@@ -168,6 +168,9 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 	if s.reservedWatcherCount.Add(1) > 1 || isProxy {
 		s.isShared.Store(true)
 	}
+	if denial == "" && s.mayBeBackup(keyRange) {
+		s.hub.backupSlots.addStream(s)
+	}
 	return &command{kind: commandCreate, keyRange: cloneKeyRange(keyRange), firstRevision: firstRevision, refusalReason: denial, watcher: &watcher{
 		stream: s, reservation: reservation, id: request.WatchId, startRevision: mvcc.Revision(request.StartRevision),
 		acceptsFragments: request.Fragment, notifiesProgress: request.ProgressNotify, isProxy: isProxy, hasForeignRevision: isForeign, isDenied: denial != "",

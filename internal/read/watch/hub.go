@@ -166,8 +166,8 @@ type Hub struct {
 	mutex   sync.Mutex
 	index   intervalIndex
 	streams map[*Stream]struct{}
-	// backupStreamCount counts the streams with isBackup.
-	backupStreamCount int
+	// backupSlots does not need the mutex.
+	backupSlots backupSlots
 	// subscribers are woken, once, when publishedRevision next increases.
 	subscribers map[*Stream]struct{}
 }
@@ -241,7 +241,6 @@ func (h *Hub) addStream(s *Stream) error {
 	}
 	h.goroutines.Add(1)
 	h.streams[s] = struct{}{}
-	h.addBackupStreamLocked(s)
 	h.metrics.streams.Inc()
 	return nil
 }
@@ -251,7 +250,7 @@ func (h *Hub) removeStream(s *Stream) {
 	defer h.mutex.Unlock()
 	delete(h.subscribers, s)
 	delete(h.streams, s)
-	h.removeBackupStreamLocked(s)
+	h.backupSlots.removeStream(s)
 	h.metrics.streams.Dec()
 	h.goroutines.Done()
 }

@@ -58,7 +58,7 @@ type Stream struct {
 	// dropsRefusals means that it can be python3-etcd3, which takes a refused watch for a running one.
 	reportsCancellations, dropsRefusals bool
 	clientKind                          ClientKind
-	// isBackup is Client.IsBackup, within maxBackupStreamCount.
+	// isBackup is Client.IsBackup.
 	isBackup bool
 	sender
 	evictionState
