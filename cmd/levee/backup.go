@@ -37,8 +37,19 @@ func addArchiveFlags(command *cobra.Command) *archiveFlags {
 	return a
 }
 
+// getConfiguredEndpoint returns "" for the default.
+func (a *archiveFlags) getConfiguredEndpoint() string {
+	return cmp.Or(a.s3Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
+}
+
 func (a *archiveFlags) resolveEndpoint() string {
-	return strings.TrimSpace(cmp.Or(a.s3Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	return strings.TrimSpace(cmp.Or(a.getConfiguredEndpoint(), "https://s3.amazonaws.com"))
+}
+
+// getWorkDirectoryName is the same for a later command of this archive, which deletes what a kill leaves there.
+func (a *archiveFlags) getWorkDirectoryName() string {
+	archiveHash := sha256.Sum256([]byte(a.getConfiguredEndpoint() + " " + a.location))
+	return fmt.Sprintf("levee-backup-%x", archiveHash[:8])
 }
 
 // openStoreForWriting also refuses a near miss of a location, where the archive would never be found.
@@ -88,9 +99,7 @@ func newBackupCommand() *cobra.Command {
 		if err := errors.Join(storeErr, clusterErr, validateBackupTimes(options)); err != nil {
 			return err
 		}
-		// A later command for the same archive deletes what a kill leaves there.
-		archiveHash := sha256.Sum256([]byte(archive.s3Endpoint + " " + archive.location))
-		options.WorkDirectory, options.Output = filepath.Join(*workDirectory, fmt.Sprintf("levee-backup-%x", archiveHash[:8])), command.ErrOrStderr()
+		options.WorkDirectory, options.Output = filepath.Join(*workDirectory, archive.getWorkDirectoryName()), command.ErrOrStderr()
 		if *metricsAddress != "" {
 			registry, stopServer, err := serveMetrics(*metricsAddress)
 			if err != nil {

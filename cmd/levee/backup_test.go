@@ -48,3 +48,11 @@ func TestDeployedBackupCommandsParse(t *testing.T) {
 		require.Len(t, endpoints, expectedEndpointCount)
 	}
 }
+
+func TestArchivesOfDifferentServersHaveDifferentWorkDirectories(t *testing.T) {
+	archive := archiveFlags{location: "s3://backups/levee"}
+	t.Setenv("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:1")
+	firstName := archive.getWorkDirectoryName()
+	t.Setenv("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:2")
+	require.NotEqual(t, firstName, archive.getWorkDirectoryName())
+}
