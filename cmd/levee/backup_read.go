@@ -85,6 +85,10 @@ func newBackupVerifyCommand() *cobra.Command {
 			_, printErr := fmt.Fprintf(command.OutOrStdout(), "Restorable: revisions %d to %d, %s to %s\n",
 				interval.FirstRevision, interval.LastRevision, backup.FormatTime(interval.FirstTime), backup.FormatTime(interval.LastTime))
 			err = errors.Join(err, printErr)
+			for _, outage := range interval.Outages {
+				_, printErr := fmt.Fprintf(command.OutOrStdout(), "  only by --revision: %s to %s\n", backup.FormatTime(outage.StartTime), backup.FormatTime(outage.EndTime))
+				err = errors.Join(err, printErr)
+			}
 		}
 		return err
 	}

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,6 +67,11 @@ func TestTimeInsideAnOutageIsRefusedAlthoughNoKeyHasChanged(t *testing.T) {
 	f.waitUntilArchived()
 	f.requireExtractError(backup.Point{Time: outageTime}, "lacks the leases, users and tenants")
 	f.extractRevision(backup.Point{Time: laterTime})
+	intervals, err := f.verifyArchive()
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(intervals[0].Outages, func(outage backup.Outage) bool {
+		return outageTime.After(outage.StartTime) && outageTime.Before(outage.EndTime) && outage.EndTime.Before(laterTime)
+	}), "no outage of %v includes %s", intervals, outageTime)
 }
 
 func TestExtractWithoutASnapshotCopyKeepsLeasesAndUsers(t *testing.T) {

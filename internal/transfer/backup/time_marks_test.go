@@ -46,3 +46,15 @@ func TestTimeOmitsAtMostATenthOfASecond(t *testing.T) {
 		require.ErrorIs(t, p.readTimeMarks(s, true), test.expectedErr, name)
 	}
 }
+
+func TestIntervalEndsWithItsLastCompleteMark(t *testing.T) {
+	t.Parallel()
+	getTime := time.UnixMilli
+	v := &verifier{}
+	v.extendIntervals(segmentRecord{Index: 1, ChainIndex: 1, LastRevision: 1}, []Snapshot{{Revision: 1, Time: getTime(100)}})
+	v.extendIntervals(segmentRecord{Index: 2, ChainIndex: 1, LastRevision: 5, EndTime: getTime(3000), TimeMarks: []timeMark{
+		{StartTime: getTime(1000), Time: getTime(1001), Revision: 5}, {StartTime: getTime(1050), Time: getTime(1051), Revision: 6},
+	}}, nil)
+	v.extendIntervals(segmentRecord{Index: 3, ChainIndex: 3, LastRevision: 9, EndTime: getTime(9000)}, nil)
+	require.Equal(t, []Interval{{FirstRevision: 1, LastRevision: 5, FirstTime: getTime(100), LastTime: getTime(1000)}}, v.intervals)
+}

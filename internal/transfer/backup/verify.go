@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"levee.example/levee/internal/storage/mvcc"
@@ -20,6 +21,34 @@ type Interval struct {
 	LastRevision  mvcc.Revision `json:"lastRevision"`
 	FirstTime     time.Time     `json:"firstTime"`
 	LastTime      time.Time     `json:"lastTime"`
+	// Outages limits the times, but not the revisions.
+	Outages []Outage `json:"outages,omitempty"`
+}
+
+// Outage is a period in which `levee backup` did not reach the cluster, so that Point.Time cannot select it.
+type Outage struct {
+	StartTime time.Time `json:"startTime"`
+	EndTime   time.Time `json:"endTime"`
+}
+
+// addSegment takes the record of the next segment of the interval's chain.
+func (i *Interval) addSegment(record segmentRecord) {
+	i.LastRevision = max(i.LastRevision, record.LastRevision)
+	// A segment can end long after the cluster's last answer.
+	for _, mark := range record.TimeMarks {
+		if mark.Revision <= i.LastRevision {
+			i.extendTo(mark.getCompleteTime())
+		}
+	}
+	if !record.OutageTime.IsZero() && record.EndTime.Sub(i.FirstTime) > maxSettingsAge {
+		i.Outages = append(i.Outages, Outage{StartTime: slices.MaxFunc([]time.Time{record.OutageTime, i.FirstTime}, time.Time.Compare), EndTime: record.EndTime})
+	}
+}
+
+func (i *Interval) extendTo(completeTime time.Time) {
+	if completeTime.After(i.LastTime) {
+		i.LastTime = completeTime
+	}
 }
 
 // verifier visits the objects of an archive in the order of their indexes.
@@ -121,6 +150,9 @@ func (v *verifier) verifySegment(ctx context.Context, index segmentIndex) (recor
 
 // extendIntervals takes the result of verifySegment, and the intact snapshots whose changes start with that segment.
 func (v *verifier) extendIntervals(record segmentRecord, snapshots []Snapshot) {
+	if v.isOpen {
+		v.intervals[len(v.intervals)-1].extendTo(record.PreviousChainTime)
+	}
 	// Both indexes are zero after a defect.
 	v.isOpen = v.isOpen && record.ChainIndex != record.Index
 	for _, s := range snapshots {
@@ -129,8 +161,7 @@ func (v *verifier) extendIntervals(record segmentRecord, snapshots []Snapshot) {
 			v.isOpen = record.Index != 0
 		}
 	}
-	if v.isOpen && record.LastRevision > v.intervals[len(v.intervals)-1].LastRevision {
-		last := &v.intervals[len(v.intervals)-1]
-		last.LastRevision, last.LastTime = record.LastRevision, record.EndTime
+	if v.isOpen {
+		v.intervals[len(v.intervals)-1].addSegment(record)
 	}
 }
