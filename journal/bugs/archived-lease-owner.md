@@ -8,8 +8,8 @@
 
 **Fix.** `levee backup` reads the owners of new leases (`/levee.Tenants/LeaseOwners`, for root) and records them in the key of a Set lease. A replay keeps the identity of a tenant that exists already.
 
-**Cost.** One call for each 256 leases whose TTL is read. A lease of the last listing interval can still lack its owner, as can those that release 0.4.0 has recorded. If a tenant was deleted and created again since the snapshot, its earlier leases can count until they end.
+The first fix recorded the TTL before it read the owner, and a busy segment ended between the two. Both are now recorded in one change, also for the keys that arrive while a segment ends.
 
-**Tests.** `TestArchivedLeaseCountsTowardItsTenant` and `TestLeaseOwnerIsArchivedWithItsKey` in `backup`.
+**Cost.** One call for each 256 leases whose TTL is read, for the last of which the watch waits. A lease lacks its owner if release 0.4.0 has recorded it, or if the cluster was lost between the two reads: its TTL is kept then, so that its keys do not expire early. If a tenant was deleted and created again since the snapshot, its earlier leases can count until they end.
 
-**Still open.** A segment can end between the read of a TTL and that of the owner. `TestLastLeasesOfABusyArchiveCountTowardTheirTenant` is an expected failure that showed this in 5 of 5 runs, and in none of 3 if the grants stopped 3 s before the command. No fix has been tried.
+**Tests.** `TestArchivedLeaseCountsTowardItsTenant`, `TestLeaseOwnerIsArchivedWithItsKey` and `TestLastLeasesOfABusyArchiveCountTowardTheirTenant` in `backup`.

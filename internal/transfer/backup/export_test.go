@@ -1,6 +1,16 @@
 package backup
 
-import "os"
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/backup/objectstore"
+	"levee.example/levee/internal/transfer/changes"
+)
 
 // DenySnapshotCopy makes Extract assume that a copy of the snapshot does not fit on the disk.
 func (o *ExtractOptions) DenySnapshotCopy() { o.freeBytes = 1 }
@@ -35,4 +45,29 @@ func editSegmentRecord(path string, edit func(*segmentRecord)) error {
 		return err
 	}
 	return os.WriteFile(path, append(content[:body.Size()], encoded...), 0o600)
+}
+
+// CountLeasesWithoutOwner counts the leases of which a segment has the TTL, while neither it nor an earlier one has the owner.
+func CountLeasesWithoutOwner(ctx context.Context, store objectstore.Store, directory string) (count int, _ error) {
+	archive, err := readCatalog(ctx, store)
+	hasOwner := map[mvcc.LeaseID]bool{}
+	for _, index := range archive.segmentIndexes {
+		var ids []mvcc.LeaseID
+		err = errors.Join(err, readSegment(ctx, store, directory, index, func(s *segment) error {
+			return s.visitChanges(func(change changes.Change) error {
+				if change.Kind == changes.SetLease {
+					ids, hasOwner[change.Lease] = append(ids, change.Lease), hasOwner[change.Lease] || len(change.Key) > 0
+				}
+				return nil
+			})
+		}))
+		count += len(slices.DeleteFunc(ids, func(id mvcc.LeaseID) bool { return hasOwner[id] }))
+	}
+	return count, err
+}
+
+// ReadHeadTimes returns the times between which a running command replaces the head.
+func ReadHeadTimes(ctx context.Context, store objectstore.Store) (writeTime, dueTime time.Time, _ error) {
+	archive, err := readCatalog(ctx, store)
+	return archive.head.WriteTime, archive.head.DueTime, err
 }

@@ -183,6 +183,9 @@ func runSecondWriter(t *testing.T, f *fixture) {
 	store := f.options.Store
 	var conflictingName string
 	f.options.WorkDirectory, f.options.Store = t.TempDir(), faultyStore{Store: store, fault: func(name string) error {
+		if name == "head" {
+			return nil
+		}
 		conflictingName = name
 		return store.CreateObject(t.Context(), name, io.NewSectionReader(strings.NewReader("other"), 0, 5))
 	}}

@@ -15,7 +15,6 @@ import (
 
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/tenant"
-	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/transfer/backup"
 )
 
@@ -78,36 +77,38 @@ func TestArchivedLeaseCountsTowardItsTenant(t *testing.T) {
 	require.ErrorContains(t, err, expectedError)
 }
 
-// A segment can end between the read of a lease's TTL and that of its owner.
+// A segment must not end between the read of a lease's TTL and that of its owner.
 func TestLastLeasesOfABusyArchiveCountTowardTheirTenant(t *testing.T) {
 	t.Parallel()
-	expectedfailure.RunIntermittent(t, "a restored lease has no owner", func(t *testing.T) {
-		const writerCount, minRevision = 4, 100
-		f := newFixtureWithRootTenant(t, `{"name":"root"}`)
-		stopRecording := f.startRecording()
-		ctx, cancel := context.WithCancel(t.Context())
-		var writers sync.WaitGroup
-		defer writers.Wait()
-		defer cancel()
-		for range writerCount {
-			writers.Go(func() {
-				for ctx.Err() == nil {
-					if grant, err := f.client.Grant(ctx, 3600); err == nil {
-						_, _ = f.client.Put(ctx, fmt.Sprint(grant.ID), "", clientv3.WithLease(grant.ID)) // Only the archived leases count.
-					}
+	const writerCount, minRevision = 4, 100
+	f := newFixtureWithRootTenant(t, `{"name":"root"}`)
+	stopRecording := f.startRecording()
+	ctx, cancel := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer cancel()
+	for range writerCount {
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				if grant, err := f.client.Grant(ctx, 3600); err == nil {
+					_, _ = f.client.Put(ctx, fmt.Sprint(grant.ID), "", clientv3.WithLease(grant.ID)) // Only the archived leases count.
 				}
-			})
-		}
-		f.waitUntil(func() bool { return f.getMetric("levee_backup_revision") >= minRevision })
-		stopRecording()
-		cancel()
-		writers.Wait()
-		f.client = connectAsRoot(t, restorePoint(t, f.options.Store, backup.Point{}))
-		listed, err := f.client.Leases(t.Context())
-		require.NoError(t, err)
-		f.changeTenant(fmt.Sprintf(`{"name":"root","max_leases":%d}`, len(listed.Leases)))
-		_, err = f.client.Grant(t.Context(), 3600)
-		require.Error(t, err, "a restored lease has no owner")
-		require.ErrorContains(t, err, fmt.Sprintf("has %d leases", len(listed.Leases)))
-	})
+			}
+		})
+	}
+	f.waitUntil(func() bool { return f.getMetric("levee_backup_revision") >= minRevision })
+	stopRecording()
+	cancel()
+	writers.Wait()
+	// After a kill, any segment can be the last.
+	count, err := backup.CountLeasesWithoutOwner(t.Context(), f.options.Store, t.TempDir())
+	require.NoError(t, err)
+	require.Zero(t, count, "a segment has a lease without its owner")
+	f.client = connectAsRoot(t, restorePoint(t, f.options.Store, backup.Point{}))
+	listed, err := f.client.Leases(t.Context())
+	require.NoError(t, err)
+	f.changeTenant(fmt.Sprintf(`{"name":"root","max_leases":%d}`, len(listed.Leases)))
+	_, err = f.client.Grant(t.Context(), 3600)
+	require.Error(t, err, "a restored lease has no owner")
+	require.ErrorContains(t, err, fmt.Sprintf("has %d leases", len(listed.Leases)))
 }

@@ -58,50 +58,58 @@ func (t *leaseTable) takeUnreadIDs() []mvcc.LeaseID {
 	return slices.Collect(maps.Keys(t.unreadIDs))
 }
 
-func (s *session) recordTTLs(ctx context.Context, ids []mvcc.LeaseID) error {
-	ttlSeconds, err := s.reader.ReadLeaseTTLs(ctx, ids)
-	s.mutex.Lock()
-	s.addLeasesLocked(ids, ttlSeconds)
-	s.mutex.Unlock()
+// leaseBatch has the TTLs and the owners of ids. They are recorded together, so that no segment ends between them.
+type leaseBatch struct {
+	ids []mvcc.LeaseID
+	// ttlSeconds is the result of follow.Reader.ReadLeaseTTLs.
+	ttlSeconds []int64
+	// tenantNames is shorter than ids after a failure.
+	tenantNames []string
+}
+
+// readLeases also returns what it has read before a failure. It reads all TTLs first, because a key whose lease has none expires early.
+func (s *session) readLeases(ctx context.Context, ids []mvcc.LeaseID) (batch leaseBatch, err error) {
+	batch.ids = ids
+	if batch.ttlSeconds, err = s.reader.ReadLeaseTTLs(ctx, ids); err != nil {
+		return batch, err
+	}
+	for chunk := range slices.Chunk(ids, tenant.MaxLeaseOwnerCount) {
+		names, err := s.reader.ReadLeaseOwners(ctx, chunk)
+		if err != nil {
+			return batch, err
+		}
+		batch.tenantNames = append(batch.tenantNames, names...)
+	}
+	return batch, nil
+}
+
+func (s *session) addLeasesLocked(batch leaseBatch) {
+	for index, id := range batch.ids {
+		if batch.ttlSeconds[index] == 0 {
+			continue
+		}
+		previous := s.leases.recorded[id]
+		lease := recordedLease{ttlSeconds: batch.ttlSeconds[index], listingCount: s.leases.listingCount, tenantName: previous.tenantName}
+		if lease.isOwnerRead = index < len(batch.tenantNames); lease.isOwnerRead {
+			lease.tenantName = batch.tenantNames[index]
+		}
+		if lease.ttlSeconds != previous.ttlSeconds || lease.tenantName != previous.tenantName {
+			_ = s.addChangeLocked(changes.Change{Kind: changes.SetLease, Lease: id, TTLSeconds: lease.ttlSeconds, Key: []byte(lease.tenantName)}) // writeErr has the error.
+		}
+		s.leases.recorded[id] = lease
+	}
+}
+
+// recordListedLeases records nothing after a failure. The last segment still reads the leases of its keys.
+func (s *session) recordListedLeases(ctx context.Context, ids []mvcc.LeaseID) error {
+	batch, err := s.readLeases(ctx, ids)
 	if err != nil {
 		return err
 	}
-	return s.recordOwners(ctx, ids)
-}
-
-// recordOwners repeats the changes.SetLease of each of ids that has a tenant, with its name.
-func (s *session) recordOwners(ctx context.Context, ids []mvcc.LeaseID) error {
-	for batch := range slices.Chunk(ids, tenant.MaxLeaseOwnerCount) {
-		names, err := s.reader.ReadLeaseOwners(ctx, batch)
-		if err != nil {
-			return err
-		}
-		s.mutex.Lock()
-		for index, id := range batch {
-			if lease, isRecorded := s.leases.recorded[id]; isRecorded {
-				if names[index] != "" && names[index] != lease.tenantName {
-					_ = s.addChangeLocked(changes.Change{Kind: changes.SetLease, Lease: id, TTLSeconds: lease.ttlSeconds, Key: []byte(names[index])}) // writeErr has the error.
-				}
-				lease.tenantName, lease.isOwnerRead = names[index], true
-				s.leases.recorded[id] = lease
-			}
-		}
-		s.mutex.Unlock()
-	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.addLeasesLocked(batch)
 	return nil
-}
-
-// addLeasesLocked takes the arguments and the result of follow.Reader.ReadLeaseTTLs.
-func (s *session) addLeasesLocked(ids []mvcc.LeaseID, ttlSeconds []int64) {
-	for index, id := range ids {
-		if ttlSeconds[index] == 0 {
-			continue
-		}
-		if s.leases.recorded[id].ttlSeconds != ttlSeconds[index] {
-			_ = s.addChangeLocked(changes.Change{Kind: changes.SetLease, Lease: id, TTLSeconds: ttlSeconds[index]}) // writeErr has the error.
-		}
-		s.leases.recorded[id] = recordedLease{ttlSeconds: ttlSeconds[index], listingCount: s.leases.listingCount, tenantName: s.leases.recorded[id].tenantName}
-	}
 }
 
 func (s *session) recordLeases(ctx context.Context) error {
@@ -110,7 +118,7 @@ func (s *session) recordLeases(ctx context.Context) error {
 		unrecordedIDs, err := s.listUnrecordedLeases(ctx)
 		listingTime := time.Since(startTime)
 		if err == nil {
-			err = s.recordTTLs(ctx, unrecordedIDs)
+			err = s.recordListedLeases(ctx, unrecordedIDs)
 		}
 		if err == nil {
 			err = s.recordRemovedLeases(ctx)

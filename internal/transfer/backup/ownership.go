@@ -19,7 +19,7 @@ import (
 
 const (
 	lockName = "lock"
-	// A running writer replaces the head within activeIntervalCount intervals.
+	// A running writer replaces the head within activeIntervalCount intervals, and within maxResumptionDelay.
 	activeIntervalCount = 3
 	// maxTakeoverDelay limits the wait for a head that states no time, or whose writer's clock is ahead.
 	maxTakeoverDelay = 6 * time.Second
@@ -74,7 +74,7 @@ func (r *recorder) checkSuccession(ctx context.Context, archive *catalog, last, 
 			return fmt.Errorf("%w: the archive has revision %d, and cluster %x has only %d", ErrOtherCluster, archived, r.reader.GetClusterID(), revision)
 		}
 	}
-	if archive.getLastIndex() == 0 || r.hasWrittenHead {
+	if archive.getLastIndex() == 0 || r.ownsArchive {
 		return nil
 	}
 	delay := min(time.Until(archive.head.DueTime), archive.head.DueTime.Sub(archive.head.WriteTime))

@@ -53,6 +53,8 @@ type recorder struct {
 	metrics *metrics
 	// hasWrittenHead means that the flags and credentials have worked.
 	hasWrittenHead bool
+	// ownsArchive means that this command has replaced the head, if only to announce itself. During a session, headWriter.mutex protects it.
+	ownsArchive bool
 	// uncertainDigests has the SHA-256 of each segment whose upload has failed, and may still succeed. It belongs to the goroutine of uploadSegments.
 	uncertainDigests map[digest]bool
 	// lostName is the last result of catalog.findLostObject that has been reported.

@@ -35,7 +35,8 @@ type session struct {
 	// storedIndex is the last segment in the archive.
 	storedIndex atomic.Int64
 	// head belongs to the goroutine of uploadSegments.
-	head head
+	head       head
+	headWriter headWriter
 
 	mutex  sync.Mutex
 	writer *segmentWriter
@@ -60,9 +61,10 @@ func newSession(r *recorder, open segmentRecord, archive *catalog) (*session, er
 	}
 	s := &session{
 		recorder: r, segmentFull: wait.NewSignal(), segmentEnded: wait.NewSignal(), writer: writer, open: open, leases: newLeaseTable(open.Index),
-		head:           head{LastIndex: open.Index - 1, CompleteTime: archive.head.CompleteTime, IsStandby: archive.head.IsStandby},
+		head:           head{LastIndex: open.Index - 1, CompleteTime: archive.head.CompleteTime, IsStandby: archive.head.IsStandby, SnapshotName: archive.head.SnapshotName},
 		newestSnapshot: archive.getNewestSnapshot(), isStandby: archive.head.IsStandby, lastMarkTime: archive.head.CompleteTime,
 	}
+	s.headWriter.recorder, s.headWriter.last = r, s.head
 	s.storedIndex.Store(int64(s.head.LastIndex))
 	if open.Index == open.ChainIndex {
 		// The chain's snapshot waits for its first segment.
@@ -84,6 +86,7 @@ func (s *session) run(ctx context.Context) error {
 		return s.reader.WatchRevisions(ctx, first, s.WorkDirectory, func(revisions follow.Revisions) error { return s.addRevisions(ctx, revisions) })
 	})
 	group.Go(func() error { return s.uploadSegments(ctx, uploadContext) })
+	group.Go(func() error { return s.headWriter.renewHead(ctx, uploadContext) })
 	for _, task := range []func(context.Context) error{s.recordTimeMarks, s.recordLeases, s.recordAuthChanges, s.recordTenantChanges, s.takeSnapshots} {
 		group.Go(func() error { return task(ctx) })
 	}
@@ -194,9 +197,7 @@ func (s *session) uploadOpenSegment(ctx context.Context) error {
 	}
 	s.storedIndex.Store(int64(s.head.LastIndex))
 	s.advanceHead(record)
-	s.head.WriteTime = time.Now().UTC()
-	s.head.DueTime = s.head.WriteTime.Add(activeIntervalCount * s.Interval)
-	if err := writeHead(ctx, s.Store, s.head); err != nil {
+	if err := s.headWriter.replaceHead(ctx, s.head); err != nil {
 		return err
 	}
 	s.hasWrittenHead = true
@@ -212,12 +213,12 @@ func (s *session) endOpenSegment(ctx context.Context) (segmentRecord, *os.File, 
 	s.mutex.Lock()
 	ids := s.leases.takeUnreadIDs()
 	s.mutex.Unlock()
-	_ = s.recordTTLs(ctx, ids)
+	leases, _ := s.readLeases(ctx, ids)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	ids = s.leases.takeUnreadIDs()
-	ttlSeconds, _ := s.reader.ReadLeaseTTLs(ctx, ids)
-	s.addLeasesLocked(ids, ttlSeconds)
+	s.addLeasesLocked(leases)
+	leases, _ = s.readLeases(ctx, s.leases.takeUnreadIDs())
+	s.addLeasesLocked(leases)
 	record := s.open
 	if isEmpty := s.writer.sizeBytes == 0 && record.LastRevision == record.AfterRevision && record.AllLeasesSince == 0 && !s.hasUncoveredTimeLocked(); s.writeErr != nil || isEmpty && record.Index != record.ChainIndex {
 		return record, nil, s.writeErr
