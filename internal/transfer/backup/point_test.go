@@ -65,7 +65,8 @@ func TestTimeInsideAnOutageIsRefusedAlthoughNoKeyHasChanged(t *testing.T) {
 	f.startRecording()
 	laterTime := time.Now()
 	f.waitUntilArchived()
-	f.requireExtractError(backup.Point{Time: outageTime}, "lacks the leases, users and tenants")
+	// The rest of the error depends on whether the first segment after the outage ends before the first time mark.
+	f.requireExtractError(backup.Point{Time: outageTime}, "did not reach the cluster")
 	f.extractRevision(backup.Point{Time: laterTime})
 	intervals, err := f.verifyArchive()
 	require.NoError(t, err)
