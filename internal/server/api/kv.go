@@ -158,12 +158,8 @@ func (s *Server) executeTxn(call *txnCall, request *pb.TxnRequest) error {
 	} else if proto.Size(request) > s.MaxRequestBytes {
 		return rpctypes.ErrGRPCRequestTooLarge
 	}
-	executed := recordQueueKeyReuse(request)
-	if err := s.startResponse(call, executed); err != nil {
+	if err := s.startResponse(call, request); err != nil {
 		return err
-	}
-	if !call.result.Succeeded {
-		call.result.Operations = call.result.Operations[len(executed.Failure)-len(request.Failure):]
 	}
 	appendResult := func() error { return appendTxnResult(call.response, request, call.result) }
 	if hasOnlyPointReads(getExecutedBranch(request, call.result)) {

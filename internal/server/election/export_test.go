@@ -9,8 +9,8 @@ import (
 
 var NewCleanup = newCleanup
 
-// AcquireName runs the first steps of a Campaign on methods. It does not repeat a failed cleanup.
+// AcquireName runs the first steps of a Campaign on methods.
 func AcquireName(ctx context.Context, methods []api.Method, request *v3electionpb.CampaignRequest) error {
-	_, _, err := call{service: NewService(methods, func() bool { return false }), ctx: ctx}.acquireName(request.Name, request.Value, request.Lease, errNotLeader)
+	_, _, err := call{service: NewService(methods), ctx: ctx}.acquireName(request.Name, request.Value, request.Lease, errNotLeader)
 	return err
 }

@@ -74,7 +74,7 @@ func (c *client) requireNameIsHeld(duration time.Duration) {
 	}
 }
 
-// Mutex and Election use an existing key of their lease, and request no write for it.
+// Mutex and Election use an existing key of their lease without a write, so no comparison shows that they have done so.
 func TestCallThatHasFailedDeletesNoKeyOfTheConcurrencyPackage(t *testing.T) {
 	t.Parallel()
 	for typeName, test := range map[string]struct {
@@ -113,86 +113,24 @@ func (w *waitingLock) waitForCleanup(timeout time.Duration) {
 
 func TestCallThatLosesItsQuorumLeavesNoKey(t *testing.T) {
 	t.Parallel()
-	w := startWaitingLock(t)
-	w.interruptQuorum()
-	w.waitForCleanup(time.Minute)
-}
-
-func TestCallWhoseMemberRestartsLeavesNoKey(t *testing.T) {
-	t.Parallel()
 	expectedfailure.Run(t, "the key of the failed call blocks the name", func(t *testing.T) {
 		w := startWaitingLock(t)
-		w.members[1].Stop()
-		require.ErrorIs(t, <-w.result, rpctypes.ErrGRPCNoLeader)
-		w.members[0].Stop()
-		w.members[0].Start()
-		w.members[1].Start()
-		w.members[0].WaitUntilReady()
+		w.interruptQuorum()
 		w.waitForCleanup(2 * time.Second)
 	})
 }
 
+// etcd deletes that key too.
 func TestCanceledCallDeletesNoKeyOfAMutex(t *testing.T) {
-	t.Parallel()
-	c := newClient(t, membertest.StartCluster(t, 1)[0])
-	leaseID := c.grantLease()
-	c.runLateCampaign(leaseID, 1, func() {
-		require.NoError(t, concurrency.NewMutex(c.newSession(leaseID), name).Lock(c.ctx))
-	})
-	c.requireNameIsHeld(0)
-}
-
-func TestCanceledCallDeletesNoKeyOfAnElection(t *testing.T) {
-	t.Parallel()
-	c := newClient(t, membertest.StartCluster(t, 1)[0])
-	leaseID := c.grantLease()
-	c.runLateCampaign(leaseID, 1, func() {
-		// With another value, the Election would write the key by itself.
-		require.NoError(t, concurrency.NewElection(c.newSession(leaseID), name).Campaign(c.ctx, "late"))
-	})
-	c.requireNameIsHeld(0)
-}
-
-// The failed call takes the key for that of an earlier call, and the Election does not read its key after its wait.
-func TestCanceledCallDeletesNoKeyOfAnElectionThatAlreadyWaits(t *testing.T) {
 	t.Parallel()
 	expectedfailure.Run(t, "two clients hold the name", func(t *testing.T) {
 		c := newClient(t, membertest.StartCluster(t, 1)[0])
-		holderID, waiterID := c.grantLease(), c.grantLease()
-		require.NoError(t, <-c.startLock(c.ctx, holderID))
-		candidate := concurrency.NewElection(c.newSession(waiterID), name)
-		elected := startCall(func() (any, error) { return nil, candidate.Campaign(c.ctx, "late") })
-		c.waitForWrites(2)
-		c.runLateCampaign(waiterID, 2, func() {})
-		require.NoError(t, c.releaseLock(holderID))
-		require.NoError(t, <-elected)
+		leaseID := c.grantLease()
+		c.runLateCampaign(leaseID, 1, func() {
+			require.NoError(t, concurrency.NewMutex(c.newSession(leaseID), name).Lock(c.ctx))
+		})
 		c.requireNameIsHeld(0)
 	})
-}
-
-func TestOnlyTheTxnOfTheConcurrencyPackageRewritesItsKey(t *testing.T) {
-	t.Parallel()
-	c := newClient(t, membertest.StartCluster(t, 1)[0])
-	leaseID := clientv3.LeaseID(c.grantLease())
-	queueKey := fmt.Sprintf("%s/%x", name, leaseID)
-	for _, test := range []struct {
-		key                  string
-		getRevision          func(string) clientv3.Cmp
-		expectedRewriteCount int64
-	}{{queueKey, clientv3.CreateRevision, 1}, {queueKey, clientv3.ModRevision, 0}, {name + "/other", clientv3.CreateRevision, 0}} {
-		written, err := c.Put(c.ctx, test.key, "old", clientv3.WithLease(leaseID))
-		require.NoError(t, err)
-		response, err := c.Txn(c.ctx).If(clientv3.Compare(test.getRevision(test.key), "=", 0)).
-			Then(clientv3.OpPut(test.key, "new", clientv3.WithLease(leaseID))).Else(clientv3.OpGet(test.key)).Commit()
-		require.NoError(t, err)
-		require.False(t, response.Succeeded)
-		require.Len(t, response.Responses, 1)
-		keyValue := response.Responses[0].GetResponseRange().Kvs[0]
-		require.Equal(t, written.Header.Revision+test.expectedRewriteCount, response.Header.Revision, test.key)
-		require.Equal(t, response.Header.Revision, keyValue.ModRevision)
-		require.Equal(t, "old", string(keyValue.Value))
-		require.EqualValues(t, leaseID, keyValue.Lease)
-	}
 }
 
 func TestCallsOfAMemberThatStopsLeaveNoKey(t *testing.T) {
@@ -213,4 +151,15 @@ func TestCallsOfAMemberThatStopsLeaveNoKey(t *testing.T) {
 		stopped.Start()
 		stopped.WaitUntilReady()
 	}
+}
+
+// A Mutex that finds its key sends a Txn whose executed branch only reads.
+func TestRepeatedMutexWritesNothing(t *testing.T) {
+	t.Parallel()
+	c := newClient(t, membertest.StartCluster(t, 1)[0])
+	mutex := concurrency.NewMutex(c.newSession(c.grantLease()), name)
+	require.NoError(t, mutex.Lock(c.ctx))
+	revision := mutex.Header().Revision
+	require.NoError(t, mutex.Lock(c.ctx))
+	require.Equal(t, revision, mutex.Header().Revision)
 }

@@ -32,7 +32,6 @@ func (c call) acquireName(name, value []byte, leaseID int64, errKeyDeleted error
 		}
 	}()
 	entry := &v3electionpb.LeaderKey{Name: name, Key: fmt.Appendf(nil, "%s/%x", name, leaseID), Lease: leaseID}
-	mayRetryCleanup := c.service.isKeyReuseRecorded()
 	writeRevision, err := c.writeQueueKey(entry, value)
 	if err != nil {
 		return nil, nil, err
@@ -41,12 +40,9 @@ func (c call) acquireName(name, value []byte, leaseID int64, errKeyDeleted error
 	c.ctx = api.ExemptFromRequestRate(c.ctx)
 	header, err := c.waitForOlderKeys(entry, errKeyDeleted)
 	if err = cmp.Or(err, c.ctx.Err()); err != nil {
-		// The caller may have lost its credentials or its permission.
+		// The caller may have lost its credentials or its permission. If this fails too, the key stays until its lease ends.
 		c.ctx = api.AttachRootIdentity(c.ctx)
-		cleanup := newCleanup(entry, writeRevision)
-		if _, cleanupErr := c.executeDetachedTxn(cleanup); cleanupErr != nil && mayRetryCleanup {
-			c.scheduleCleanup(cleanup)
-		}
+		_, _ = c.executeDetachedTxn(newCleanup(entry, writeRevision))
 	}
 	return entry, header, err
 }

@@ -23,14 +23,11 @@ const waitingCallBytes = 16 << 10
 // Service implements both services.
 type Service struct {
 	methodsByName map[string]api.Method
-	cleanups      cleanupQueue
-	// isKeyReuseRecorded reports whether every member writes a key that a Mutex or an Election of clientv3 takes over.
-	isKeyReuseRecorded func() bool
 }
 
-// NewService takes the methods of api.Server. The caller must run RetryCleanups.
-func NewService(methods []api.Method, isKeyReuseRecorded func() bool) *Service {
-	return &Service{methodsByName: api.IndexMethods(methods), isKeyReuseRecorded: isKeyReuseRecorded}
+// NewService takes the methods of api.Server.
+func NewService(methods []api.Method) *Service {
+	return &Service{methodsByName: api.IndexMethods(methods)}
 }
 
 // GetMethods returns the RPCs of both services.

@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/peer"
 	"levee.example/levee/internal/resource/admission"
@@ -101,9 +100,7 @@ func (m *Member) startListeners(services *api.Server) error {
 		return err
 	}
 	methods := services.GetMethods()
-	elections := election.NewService(methods, func() bool { return m.storage.store.GetFormat() >= version.Format5 })
-	m.startTask(elections.RetryCleanups)
-	methods = append(methods, elections.GetMethods()...)
+	methods = append(methods, election.NewService(methods).GetMethods()...)
 	server := rpc.NewServer(rpc.Options{
 		Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes(), StallTimeout: settings.ListStallTimeout, GRPCReady: services.Started(),
 		KeepaliveMinTime: settings.KeepaliveMinTime, KeepaliveInterval: settings.KeepaliveInterval, KeepaliveTimeout: settings.KeepaliveTimeout,
