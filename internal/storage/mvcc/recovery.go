@@ -51,7 +51,7 @@ func (e *engine) recoverState() error {
 	// Rows are undone newest first, each atomically, so a crash in between leaves a shorter suffix to undo.
 	lowerBound := appendSequenceRowKey(nil, eventRowTag, Sequence{Revision: durable.revision + 1})
 	for upperBound := getUpperBound(eventRowTag); upperBound != nil && err == nil; {
-		upperBound, err = e.undoLastEventRows(lowerBound, upperBound)
+		upperBound, err = e.undoLastEventRows(lowerBound, upperBound, durable.revision)
 	}
 	if err != nil {
 		return err
@@ -60,13 +60,18 @@ func (e *engine) recoverState() error {
 }
 
 // undoLastEventRows undoes one batch of the event rows in [lowerBound, upperBound). It returns the
-// upper bound of the remaining rows, or nil if there are none.
-func (e *engine) undoLastEventRows(lowerBound, upperBound []byte) (remainingBound []byte, err error) {
+// upper bound of the remaining rows, or nil if there are none. All of them are above durableRevision.
+func (e *engine) undoLastEventRows(lowerBound, upperBound []byte, durableRevision Revision) (remainingBound []byte, err error) {
 	iterator, err := e.index.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: upperBound})
 	if err != nil {
 		return nil, err
 	}
 	defer closeIterator(iterator, &err)
+	finder, err := e.newKeyFinder()
+	if err != nil {
+		return nil, err
+	}
+	defer closeIterator(finder.iterator, &err)
 	batch := newIndexBatch(e)
 	defer batch.close()
 	var events []storedEvent
@@ -81,6 +86,9 @@ func (e *engine) undoLastEventRows(lowerBound, upperBound []byte) (remainingBoun
 		}
 		for _, event := range slices.Backward(events) {
 			undoEvent(batch, &event.Event)
+			if err := restoreDurableAttachment(batch, finder, &event.Version, durableRevision); err != nil {
+				return nil, err
+			}
 		}
 		batch.deleteRow(iterator.Key())
 		if batch.getSizeBytes() >= e.limits.batchBytes {
@@ -105,4 +113,17 @@ func undoEvent(batch *indexBatch, event *Event) {
 	if event.Previous.Lease != NoLease {
 		batch.attachKey(event.Previous.Lease, key)
 	}
+}
+
+// restoreDurableAttachment follows the undo of undone, which deletes its lease row. The key's version at durableRevision
+// can share that row although the event has no Previous: a pending deletion of the unfinished write hid it, and is not stored.
+func restoreDurableAttachment(batch *indexBatch, finder *keyFinder, undone *Version, durableRevision Revision) error {
+	if undone.Lease == NoLease {
+		return nil
+	}
+	durable, err := finder.findKey(undone.Key, AtRevision(durableRevision))
+	if err == nil && durable.isLive && durable.version.Lease == undone.Lease {
+		batch.attachKey(undone.Lease, undone.Key)
+	}
+	return err
 }
