@@ -60,3 +60,6 @@ The table has the Puts of 3 kB that an idle member of 128 MiB accepted, and in p
 
 Neither attempt was kept. The first still refuses early, and gains only for some clients. The second mostly delays the refusals, and with them the accepted writes: its bursts took 1.3 to 7.3 s instead of 0.3 to 0.5 s.
 Bursts of 5,000 Puts of 100 bytes had no refusal. `TestBurstAboveThePausedInputWaits` is expected to fail.
+
+No server with a fixed budget can make every such burst wait. The first request's data follows the headers of all other calls in one TCP stream, so the member must read those, and keep or refuse each.
+Smaller entries would only move the limit. The refusals are retryable, and have had no effect.

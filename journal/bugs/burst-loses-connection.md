@@ -35,6 +35,8 @@ that is older than the last update, so if that one said zero, the client stays b
 It closes such a connection after 10 s if a frame is incomplete, and otherwise by keepalive.
 
 - **Failed attempt.** Other sizes of the client's receive buffer. It dropped a segment in 147 of 150 bursts with the test's 32 KiB, in 80 of 136 if that was set before connecting, and in 102 of 143 with the default.
+- **Second failed attempt.** Smaller segments, which a member could request with `TCP_MAXSEG`. With a loopback MTU of 1,500, the client still dropped one segment per burst, and 400 bursts had 5,630 zero windows instead of 38.
+  No burst stalled with either MTU, at 0dabaaef on two busy cores.
 - **Compared with etcd.** Eight clients repeated a burst of 6,000 calls of an unknown method, with the test's buffers, for 150 s on two busy cores. 5 of 1,926 bursts stalled at a member of 128 MiB, and 0 of 1,908 at etcd.
   The stall needs a zero window of the server. etcd's receive buffers are unlimited, and presumably never fill. A member's are within its budget, so it cannot exclude that window.
 - **Without Levee.** A TCP server of ten lines, which never stops reading and answers each byte from another goroutine, got the same bursts. With a receive buffer of 16 KiB, 2 of 396 stalled.

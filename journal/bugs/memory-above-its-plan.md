@@ -5,7 +5,7 @@
 **Seen again** at ba181f3e, with 85.2% of 128 MiB in round 16 of seed 790060384. About 400 watchers that do not read their sockets got large events at once, and the sockets took 20 MiB instead of 6.4.
 The member closes a socket only after it has stalled for a whole sweep, so the first of 367 was closed when the monitor was already shedding. Nothing limited the sum of the sockets before that.
 
-In that round, the store's back-pressure also refused all writes for 22.5 s, while the previous round's 40,770 keys of 6.5 kB were being removed. That was not diagnosed further, and builds shared the machine.
+In that round, the store's back-pressure also refused all writes for 22.5 s, which was [another bug](back-pressure-stops-all-writes.md).
 The round alone, and after its two predecessors, was valid at that commit and at 06ca9725, with 73 to 77%.
 
 **Causes.** Linux compares `TCP_NOTSENT_LOWAT` only when it starts a segment, and fills that up to 64 KiB. So a socket with a limit of 16 KiB held about 70 kB, which no reservation covered.
