@@ -37,8 +37,8 @@ func newSnapshotSaveCommand() *cobra.Command {
 		Long: "Take a backup from one member, and verify it.\n\n" +
 			"The backup has every write that was acknowledged before the command started. The command fails if the\n" +
 			"member cannot confirm that with a majority, unless --allow-stale is given.\n\n" +
-			"The endpoints are tried in order, until one gives a valid backup. If FILE is -, the backup is verified in $TMPDIR,\n" +
-			"and then written to standard output.",
+			"The endpoints are tried in order, until one gives a valid backup. A standby is used only if no other cluster answers.\n" +
+			"If FILE is -, the backup is verified in $TMPDIR, and then written to standard output.",
 		Example: `  levee snapshot save backup.db --endpoints http://192.0.2.1:2379,http://192.0.2.2:2379
 
   # The majority is lost, or the member waits after a reboot
@@ -54,25 +54,18 @@ func newSnapshotSaveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		authorization, err := connection.getAuthorization()
-		if err != nil {
-			return err
-		}
 		ctx := command.Context()
-		if authorization != "" {
-			ctx = metadata.AppendToOutgoingContext(ctx, "authorization", authorization)
-		}
 		if *allowsStale {
 			ctx = metadata.AppendToOutgoingContext(ctx, api.AllowStaleBackupKey, "true")
 		}
 		client := clientv3.Config{
 			Endpoints: urls, TLS: tlsConfig, DialKeepAliveTime: keepaliveInterval, DialKeepAliveTimeout: keepaliveInterval,
-			DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(disableWaitForReady), snapshot.LimitDownloadStalls(snapshot.DownloadStallTimeout)},
+			DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(disableWaitForReady, stopRetriesAfterRefusal), snapshot.LimitDownloadStalls(snapshot.DownloadStallTimeout)},
 		}
 		if arguments[0] == "-" {
-			return writeBackupToOutput(ctx, client, command, *format)
+			return writeBackupToOutput(ctx, client, connection.credentialFlags, command, *format)
 		}
-		status, err := saveFirstValidBackup(ctx, client, arguments[0], command.ErrOrStderr())
+		status, err := saveFirstValidBackup(ctx, client, connection.credentialFlags, arguments[0], command.ErrOrStderr())
 		if err != nil {
 			return err
 		}
@@ -82,16 +75,38 @@ func newSnapshotSaveCommand() *cobra.Command {
 }
 
 // saveFirstValidBackup tries each of client.Endpoints, and prints the progress and the failures to log.
-func saveFirstValidBackup(ctx context.Context, client clientv3.Config, path string, log io.Writer) (status snapshot.Status, err error) {
-	for _, url := range client.Endpoints {
+// It tries the members of a standby last, and only if no other cluster has answered, because they can lack acknowledged writes.
+func saveFirstValidBackup(ctx context.Context, client clientv3.Config, credentials credentialFlags, path string, log io.Writer) (status snapshot.Status, err error) {
+	tryEndpoint := func(endpoint snapshotEndpoint) (isFinal bool) {
 		if err != nil {
 			_, _ = fmt.Fprintf(log, "Trying the next endpoint after an error: %v\n", err)
 		}
-		client.Endpoints = []string{url}
-		if status, err = saveVerifiedBackup(ctx, client, path, newProgressPrinter(log)); err == nil {
-			break
+		client.Endpoints = []string{endpoint.url}
+		if status, err = saveVerifiedBackup(endpoint.addAuthorization(ctx), client, path, newProgressPrinter(log)); err != nil {
+			err = fmt.Errorf("save a backup of %s to %s: %w", endpoint.url, path, errors.Join(endpoint.loginErr, err))
 		}
-		if err = fmt.Errorf("save a backup of %s to %s: %w", url, path, err); ctx.Err() != nil {
+		return err == nil || ctx.Err() != nil
+	}
+	var standbys []snapshotEndpoint
+	hasOtherCluster := false
+	for _, url := range client.Endpoints {
+		client.Endpoints = []string{url}
+		switch endpoint, inspectionErr := inspectEndpoint(ctx, client, credentials); {
+		case inspectionErr != nil:
+			return status, inspectionErr
+		case endpoint.isStandby():
+			standbys = append(standbys, endpoint)
+		case tryEndpoint(endpoint):
+			return status, err
+		case endpoint.followStatus != nil:
+			hasOtherCluster = true
+		}
+	}
+	for _, endpoint := range standbys {
+		_, _ = fmt.Fprintln(log, endpoint.describeStandby())
+		if hasOtherCluster {
+			return status, fmt.Errorf("%w; to back up the standby, list only its members in --endpoints", err)
+		} else if tryEndpoint(endpoint) {
 			break
 		}
 	}
@@ -99,13 +114,13 @@ func saveFirstValidBackup(ctx context.Context, client clientv3.Config, path stri
 }
 
 // writeBackupToOutput writes nothing to command's output before the backup is verified.
-func writeBackupToOutput(ctx context.Context, client clientv3.Config, command *cobra.Command, format outputFormat) error {
+func writeBackupToOutput(ctx context.Context, client clientv3.Config, credentials credentialFlags, command *cobra.Command, format outputFormat) error {
 	directory, err := os.MkdirTemp("", "levee-backup-")
 	if err != nil {
 		return err
 	}
 	path := filepath.Join(directory, "backup.db")
-	status, err := saveFirstValidBackup(ctx, client, path, command.ErrOrStderr())
+	status, err := saveFirstValidBackup(ctx, client, credentials, path, command.ErrOrStderr())
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(directory))
 	}

@@ -140,8 +140,10 @@ func FenceCluster(ctx context.Context, cluster Cluster, output io.Writer) (mvcc.
 	defer c.close()
 	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
-	if err := c.identifyCluster(ctx); err != nil {
+	if identified, err := identifySource(ctx, c); err != nil {
 		return 0, err
+	} else if identified.wasFollowing.Load() {
+		return 0, errors.New("--endpoints names a standby, whose source would keep accepting writes: list only the members of the cluster that serves")
 	}
 	response, err := c.sendAlarmRequest(ctx, pb.AlarmRequest_ACTIVATE, 0)
 	return mvcc.Revision(response.GetHeader().GetRevision()), err
