@@ -38,11 +38,17 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	return c
 }
 
-// resolveEndpoints applies the defaults, and loads the certificates.
-func (c *connectionFlags) resolveEndpoints() (urls []string, tlsConfig *tls.Config, err error) {
+// resolveFiles applies the defaults.
+func (c *connectionFlags) resolveFiles() transport.TLSInfo {
 	files := c.files
 	files.TrustedCAFile = cmp.Or(files.TrustedCAFile, os.Getenv("ETCDCTL_CACERT"))
 	files.CertFile, files.KeyFile = cmp.Or(files.CertFile, os.Getenv("ETCDCTL_CERT")), cmp.Or(files.KeyFile, os.Getenv("ETCDCTL_KEY"))
+	return files
+}
+
+// resolveEndpoints applies the defaults, and loads the certificates.
+func (c *connectionFlags) resolveEndpoints() (urls []string, tlsConfig *tls.Config, err error) {
+	files := c.resolveFiles()
 	if tlsConfig, err = files.ClientConfig(); err != nil {
 		return nil, nil, fmt.Errorf("load --cacert, --cert and --key: %w", err)
 	}

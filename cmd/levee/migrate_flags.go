@@ -39,6 +39,7 @@ func addMigrationFlags(command *cobra.Command) *migrationFlags {
 }
 
 func (c *connectionFlags) resolveCluster() (cluster follow.Cluster, err error) {
+	cluster.ReloadTLS = c.resolveFiles().ClientConfig
 	if cluster.Endpoints, cluster.TLS, err = c.resolveEndpoints(); err == nil {
 		cluster.User, cluster.Password, err = c.resolveCredentials()
 	}
@@ -49,6 +50,7 @@ func (m *migrationFlags) resolveSource() (source follow.Cluster, err error) {
 	if m.sourceEndpoints == "" {
 		return source, errors.New("--source-endpoints is required")
 	}
+	source.ReloadTLS = m.sourceFiles.ClientConfig
 	if source.TLS, err = m.sourceFiles.ClientConfig(); err != nil {
 		return source, fmt.Errorf("load --source-cacert, --source-cert and --source-key: %w", err)
 	}

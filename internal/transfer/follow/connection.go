@@ -38,6 +38,8 @@ const (
 type Cluster struct {
 	Endpoints []string
 	TLS       *tls.Config
+	// ReloadTLS returns TLS with the current contents of its files. It may be nil.
+	ReloadTLS func() (*tls.Config, error)
 	// User is empty if the cluster has no authentication, or the certificate names the user.
 	User, Password string
 }
@@ -75,11 +77,11 @@ func openConnection(role string, cluster Cluster, reporter *reporter, extraOptio
 		client, err := clientv3.New(clientv3.Config{
 			Endpoints: []string{endpoint}, TLS: cluster.TLS, Logger: zap.NewNop(), MaxUnaryRetries: 1,
 			DialKeepAliveTime: keepaliveInterval, DialKeepAliveTimeout: keepaliveInterval,
-			DialOptions: append([]grpc.DialOption{
+			DialOptions: slices.Concat([]grpc.DialOption{
 				grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)), grpc.WithConnectParams(reconnection),
 				grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithStaticConnWindowSize(connectionWindowBytes),
 				grpc.WithChainUnaryInterceptor(c.checkUnaryResponse), snapshot.LimitDownloadStalls(snapshot.DownloadStallTimeout),
-			}, extraOptions...),
+			}, cluster.getTLSOptions(endpoint), extraOptions),
 		})
 		if err != nil {
 			c.close()

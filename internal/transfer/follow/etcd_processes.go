@@ -38,11 +38,11 @@ func (s *source) readEtcdProcesses(ctx context.Context) []string {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	processes := make([]string, len(s.clients))
+	processes, tlsConfig := make([]string, len(s.clients)), s.getCurrentTLS()
 	var readers sync.WaitGroup
 	for index, client := range s.clients {
 		readers.Go(func() {
-			process, err := readHTTP(ctx, s.Endpoints[index], "/metrics", s.TLS, parseEtcdProcess)
+			process, err := readHTTP(ctx, s.Endpoints[index], "/metrics", tlsConfig, parseEtcdProcess)
 			for _, needsToken := range []bool{false, s.User != ""} {
 				if err == nil && s.runAttempt(ctx, client.ActiveConnection(), needsToken, s.checkMemberHistory) == nil && process != "" {
 					processes[index] = process
