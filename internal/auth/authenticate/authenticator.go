@@ -59,7 +59,10 @@ type Authenticator struct {
 	// extensions is apart from tokens, so that those of a whole cluster evict no token that this member has seen.
 	extensions       *extensionTable
 	extensionTableID string
-	passwords        *cache[struct{}]
+	// hasLeaderExtensions is set by the first complete exchange. ShareExtensions closes each channel from exchangeRequests after an attempt.
+	hasLeaderExtensions atomic.Bool
+	exchangeRequests    chan chan struct{}
+	passwords           *cache[struct{}]
 	// passwordSecret keys the digests in passwords.
 	passwordSecret []byte
 	bcryptQueue    *bcryptQueue
@@ -79,6 +82,7 @@ func NewAuthenticator(options Options) *Authenticator {
 		tokens:           newCache[verifiedToken](options.CacheBytes * 3 / 4),
 		extensions:       newExtensionTable(options.CacheBytes / 8),
 		extensionTableID: rand.Text(),
+		exchangeRequests: make(chan chan struct{}),
 		passwords:        newCache[struct{}](options.CacheBytes / 8),
 		passwordSecret:   []byte(rand.Text()),
 		bcryptQueue:      newBcryptQueue(),
@@ -115,6 +119,13 @@ func getCredentials(caller Caller) []string {
 		return values
 	}
 	return caller.GetMetadata(rpctypes.TokenFieldNameSwagger)
+}
+
+// ExtendToken counts a later request of an identified caller as a use of its simple token. An expired token stays invalid. It does not block.
+func (a *Authenticator) ExtendToken(state *auth.State, caller Caller) {
+	if values := getCredentials(caller); a.options.Tokens.isSimple && len(values) > 0 && !strings.HasPrefix(values[0], "Basic ") {
+		_, _ = a.Identify(state, caller)
+	}
 }
 
 // GetFixedExpiryTime returns false unless caller has a valid token that no use extends.

@@ -18,6 +18,7 @@ const (
 	// maxExchangeInterval also applies to a member with nothing to report. exchangesPerLifetime shortens it for short lifetimes.
 	maxExchangeInterval  = time.Second
 	exchangesPerLifetime = 16
+	fetchTimeout         = 2 * time.Second
 )
 
 // tokenExtension says that the token whose tokenID is Digest is valid until ExpiryTime.
@@ -81,14 +82,39 @@ func (a *Authenticator) ShareExtensions(ctx context.Context, isAuthEnabled func(
 	var progress exchangeProgress
 	lifetime := a.options.Tokens.getIdleLifetime()
 	for lifetime > 0 {
+		var done chan struct{}
 		select {
 		case <-time.After(min(maxExchangeInterval, lifetime/exchangesPerLifetime)):
+		case done = <-a.exchangeRequests:
 		case <-ctx.Done():
 			return
 		}
 		for hasMore := isAuthEnabled(); hasMore && ctx.Err() == nil; {
 			hasMore = a.exchangeExtensions(ctx, &progress, callLeader)
 		}
+		if done != nil {
+			close(done)
+		}
+	}
+}
+
+// MayLackExtensions reports whether this process has yet to receive the leader's extensions, and so can reject a valid token.
+func (a *Authenticator) MayLackExtensions() bool {
+	return a.options.Tokens.isSimple && !a.hasLeaderExtensions.Load()
+}
+
+// FetchExtensions makes ShareExtensions attempt an exchange at once, and waits at most fetchTimeout for its end.
+func (a *Authenticator) FetchExtensions(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	done := make(chan struct{})
+	select {
+	case a.exchangeRequests <- done:
+	case <-ctx.Done():
+	}
+	select {
+	case <-done:
+	case <-ctx.Done():
 	}
 }
 
@@ -115,5 +141,8 @@ func (a *Authenticator) exchangeExtensions(ctx context.Context, progress *exchan
 		sentSequence = 0
 	}
 	*progress = exchangeProgress{leaderTableID: response.TableID, sentSequence: sentSequence, receivedSequence: response.Sequence}
+	if len(response.Extensions) < maxExtensionCount {
+		a.hasLeaderExtensions.Store(true)
+	}
 	return isNewLeader || max(len(extensions), len(response.Extensions)) == maxExtensionCount
 }

@@ -46,11 +46,18 @@ func (s *session) authorize(decide func(auth.Principal) error) (auth.Permit, err
 	if err := s.server.waitForCompleteAuthState(s.caller.Context()); err != nil {
 		return auth.Permit{}, err
 	}
-	return s.authorizeWithCatchUp(decide, s.catchUp)
+	mayLackExtensions := s.server.Authenticator.MayLackExtensions()
+	permit, err := s.authorizeWithCatchUp(decide, s.catchUp)
+	if mayLackExtensions && errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+		s.server.Authenticator.FetchExtensions(s.caller.Context())
+		return s.authorizeIn(s.server.getDecidingAuthState(), decide)
+	}
+	return permit, err
 }
 
 func (s *session) authorizeWithCatchUp(decide func(auth.Principal) error, catchUp func(context.Context) error) (auth.Permit, error) {
 	state := s.server.getDecidingAuthState()
+	s.extendToken(state)
 	permit, denial := s.authorizeIn(state, decide)
 	if _, isDenial := status.FromError(denial); denial == nil || !isDenial {
 		return permit, denial
@@ -89,6 +96,16 @@ func (s *session) identifyCaller(state *auth.State) (_ auth.Identity, err error)
 		s.identity, err = s.server.resolveIdentity(state, s.caller)
 	}
 	return s.identity, err
+}
+
+// extendToken precedes each request. identifyCaller extends the token only for the first one, and a client needs it again when its stream breaks.
+func (s *session) extendToken(state *auth.State) {
+	s.mutex.Lock()
+	isIdentified := s.identity != (auth.Identity{})
+	s.mutex.Unlock()
+	if isIdentified && state.IsEnabled() {
+		s.server.Authenticator.ExtendToken(state, s.caller)
+	}
 }
 
 // authorizeRequest is authorize with auth.Principal.Authorize, and with a check of the keys that request reaches through leases.

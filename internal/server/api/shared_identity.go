@@ -29,6 +29,7 @@ func (s *Server) resolveIdentity(state *auth.State, caller Caller) (auth.Identit
 	if !isShared {
 		return s.Authenticator.Identify(state, caller)
 	} else if known := shared.Load(); known != nil {
+		s.Authenticator.ExtendToken(state, caller)
 		return *known, nil
 	}
 	identity, err := s.Authenticator.Identify(state, caller)
