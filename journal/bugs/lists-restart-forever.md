@@ -6,7 +6,7 @@
 - **Fix.** After four such failures, and until none has occurred for 10 minutes, each long list gets a rank from a hash of its revision and range. So all members rank the pages of a list alike.
   Lower ranks load first, and the lists of one rank share one turn to send. Each rank has half the lists of the next, so no estimate of the capacity is needed. Priorities and weights of tenants come first.
 - **Rejected, by argument.** Fewer slots do not limit paginated lists, which hold none between pages, and slow clients would take them all. Oldest first serves the lists that are about to fail.
-- **Cost.** Ranks share fewer blocks with each other. Four requests for a page at a compacted revision also start the ranking.
+- **Cost.** Ranks share fewer blocks with each other. At first, [ranks also yielded to short lists](ranked-lists-yield-to-short-lists.md).
 - **Limits.** Lists still restart. Paginated lists with the same revision and the same end get the same rank.
 - **Test.** `TestListsThatTogetherExceedTheRetentionFinish`.
 

@@ -58,12 +58,23 @@ func (q *query) getFixedBound() []byte {
 	return q.keyRange.End
 }
 
+func newPaginatedListID(q *query, revision mvcc.Revision) paginatedListID {
+	return paginatedListID{revision, maphash.Bytes(listIDSeed, q.getFixedBound())}
+}
+
+// isPageExpected reports whether this member has recently sent an earlier page of the list.
+func (l *activeLists) isPageExpected(q *query, revision mvcc.Revision) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Now().Before(l.paginated[newPaginatedListID(q, revision)])
+}
+
 // recordPage follows each complete response of a range read.
 func (l *activeLists) recordPage(page *selection, isLong bool) {
 	if !page.hasMore && !page.isContinuation {
 		return
 	}
-	id := paginatedListID{page.point.Revision, maphash.Bytes(listIDSeed, page.getFixedBound())}
+	id := newPaginatedListID(&page.query, page.point.Revision)
 	// Most short reads with a limit have no second page, and must not displace the lists that do.
 	timeout, maxCount := shortHintTimeout, maxPaginatedListCount/2
 	if isLong || page.isContinuation {

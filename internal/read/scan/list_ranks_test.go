@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
@@ -90,5 +92,76 @@ func TestListsAreRankedOnlyAfterRecentFailures(t *testing.T) {
 			require.True(t, ranking.isActive())
 			time.Sleep(rankingTimeout + time.Second)
 		}
+	})
+}
+
+func TestRankedListsDoNotYieldToShortLists(t *testing.T) {
+	t.Parallel()
+	const longListCount, longListBytes, shortClientCount, shortListBytes = 8, 40 << 20, 40, 2 << 20
+	// The result is the time until the last long list has ended, and the rate of the short ones until then.
+	measureLists := func(isRanked bool) (duration time.Duration, shortListsPerSecond float64) {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSimulation(t, simulatedStorm{coreCount: 1, cacheBytes: 100e6})
+			for isRanked && !s.members[0].scanner.ranking.isActive() {
+				s.members[0].scanner.ranking.recordCompactedList()
+			}
+			var shortLists, longLists sync.WaitGroup
+			var shortListCount atomic.Int64
+			listBytesAt := func(client *simulatedClient, first, sizeBytes int) {
+				_, err := s.listRange(client, 0, first, first+sizeBytes/bytesPerKey, false)
+				assert.NoError(t, err)
+			}
+			keyCount, startTime := s.members[0].keyCount, time.Now()
+			for index := range shortClientCount {
+				shortLists.Go(func() {
+					client, random := &simulatedClient{id: budget.ClientID(longListCount + index), cpu: s.clientCPU}, rand.New(rand.NewPCG(1, uint64(index)))
+					for ; !s.hasEnded.Load(); shortListCount.Add(1) {
+						listBytesAt(client, random.IntN(keyCount-shortListBytes/bytesPerKey), shortListBytes)
+					}
+				})
+			}
+			for index := range longListCount {
+				longLists.Go(func() {
+					listBytesAt(&simulatedClient{id: budget.ClientID(index), cpu: s.clientCPU}, index*keyCount/longListCount, longListBytes)
+				})
+			}
+			longLists.Wait()
+			duration = time.Since(startTime)
+			shortListsPerSecond = float64(shortListCount.Load()) / duration.Seconds()
+			s.hasEnded.Store(true)
+			shortLists.Wait()
+		})
+		t.Logf("isRanked=%t: long lists took %v, beside %.0f short lists a second", isRanked, duration, shortListsPerSecond)
+		return duration, shortListsPerSecond
+	}
+	unrankedDuration, unrankedRate := measureLists(false)
+	rankedDuration, rankedRate := measureLists(true)
+	require.Less(t, rankedDuration, 3*unrankedDuration)
+	require.Greater(t, rankedRate, unrankedRate/2, "short lists yield to ranked ones")
+}
+
+func TestOnlyPagesOfServedListsStartTheRanking(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation(t, simulatedStorm{adaptMember: func(member *simulatedMember) simulatedDependencies {
+			return compactingMember{member, fairqueue.NewSemaphore(1)}
+		}})
+		scanner, client := s.members[0].scanner, &simulatedClient{cpu: s.clientCPU, memberCPU: s.members[0].cpu}
+		requestPages := func(revision int64) (errs []error) {
+			for index := range minCompactedListCount {
+				request := &pb.RangeRequest{Key: encodeKey(0), RangeEnd: encodeKey(s.prefixKeyCount + index), Limit: 20, Revision: revision}
+				errs = append(errs, scanner.SendRange(client, request, func(mvcc.Revision) *pb.ResponseHeader { return &pb.ResponseHeader{} }))
+			}
+			return errs
+		}
+		require.NoError(t, errors.Join(requestPages(2)...))
+		time.Sleep(2 * simulatedRetention)
+		for _, revision := range []int64{1, 2} {
+			require.False(t, scanner.ranking.isActive())
+			for _, err := range requestPages(revision) {
+				require.ErrorIs(t, err, mvcc.ErrCompacted)
+			}
+		}
+		require.True(t, scanner.ranking.isActive())
 	})
 }

@@ -20,6 +20,8 @@ type load struct {
 	// requestIndex was the cache's startedLoadCount at requestTime.
 	requestIndex int64
 	requestTime  time.Time
+	// positionOffset is the sum of the load's exchanges: see rankExchange.
+	positionOffset int64
 	// At countTime, peerCount long lists of the first requester's generation had the slot ahead of them, requesters included.
 	peerCount int
 	countTime time.Time

@@ -70,14 +70,25 @@ func (l *load) computeDeadline(now time.Time) int64 {
 	if now.Sub(l.requestTime) >= maxLoadDelay {
 		return l.requestIndex
 	}
-	rank, followerDelay := maxRank, l.getGroup().ComputeDelay()
+	followerDelay := l.getGroup().ComputeDelay()
 	for _, requester := range l.requesters {
-		rank = min(rank, requester.rank)
 		if !requester.position.isLong || requester.position.generation < l.getGeneration() {
 			followerDelay = 0
 		}
 	}
-	return l.requestIndex + int64(rank)*loadsPerRank + followerDelay
+	return l.requestIndex + l.computeRankDelay(now) + followerDelay
+}
+
+// computeRankDelay returns the part of the deadline that the lowest rank of the requesters causes.
+func (l *load) computeRankDelay(now time.Time) int64 {
+	if now.Sub(l.requestTime) >= maxLoadDelay {
+		return 0
+	}
+	return int64(slices.MinFunc(l.requesters, func(a, b *cursor) int { return cmp.Compare(a.rank, b.rank) }).rank) * loadsPerRank
+}
+
+func (l *load) hasShortRequester() bool {
+	return slices.ContainsFunc(l.requesters, func(requester *cursor) bool { return !requester.position.isLong })
 }
 
 // startLoadsLocked starts queued loads on the free workers.
@@ -97,8 +108,9 @@ func (c *cache) startLoadsLocked() {
 		chosen := c.loadTurns.takeTurn(candidates, earliest)
 		if candidates.hasOtherPriorityBefore(chosen) {
 			// After this exchange, as many loads as before precede that of the other priority.
-			earliest.target.load.requestIndex += chosen.deadline - earliest.deadline
+			earliest.postponeLoad(chosen.deadline - earliest.deadline)
 		}
+		chosen.exchange.exchangePositions()
 		target := chosen.target
 		target.load.isStarted = true
 		c.queuedLoadCount--
@@ -136,7 +148,8 @@ func (c *cache) hasSpareCapacity() bool {
 
 // findLoadCandidatesLocked skips the slots that a running load may absorb.
 func (c *cache) findLoadCandidatesLocked() (candidates loadCandidates) {
-	followsUnplannedLoad, now := false, time.Now()
+	followsUnplannedLoad, hasShortLoad, now := false, false, time.Now()
+	exchanges := map[fairqueue.Priority]rankExchange{}
 	for _, candidate := range c.slots {
 		if !candidate.isAbsorbable() {
 			followsUnplannedLoad = !candidate.isPlanned
@@ -148,12 +161,28 @@ func (c *cache) findLoadCandidatesLocked() (candidates loadCandidates) {
 		if pending.getGroup().FollowerCount > 0 && now.Sub(pending.countTime) >= recountInterval {
 			c.countPeersLocked(candidate, now)
 		}
-		deadline, tenant := pending.computeDeadline(now), pending.findTopRequester().tenant
-		candidates.addLoad(loadCandidate{
-			target: candidate, tenant: tenant, deadline: deadline - int64(tenant.Priority)*loadsPerPriority, isDue: deadline <= c.startedLoadCount,
-		})
+		deadline := pending.computeDeadline(now)
+		added := c.newCandidateLocked(candidate, deadline)
+		candidates.addLoad(added)
+		if priority := added.tenant.Priority; pending.hasShortRequester() {
+			hasShortLoad = true
+		} else {
+			exchanges[priority] = exchanges[priority].addLoad(candidate, deadline, deadline-pending.computeRankDelay(now)+pending.positionOffset)
+		}
+	}
+	for _, exchange := range exchanges {
+		if hasShortLoad && exchange.displacedPosition < exchange.preferredDeadline {
+			added := c.newCandidateLocked(exchange.preferred, exchange.displacedPosition)
+			added.exchange = exchange
+			candidates.addLoad(added)
+		}
 	}
 	return candidates
+}
+
+func (c *cache) newCandidateLocked(target *slot, deadline int64) loadCandidate {
+	tenant := target.load.findTopRequester().tenant
+	return loadCandidate{target: target, tenant: tenant, deadline: deadline - int64(tenant.Priority)*loadsPerPriority, isDue: deadline <= c.startedLoadCount}
 }
 
 func (c *cache) startLoads() {

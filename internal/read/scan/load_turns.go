@@ -14,6 +14,17 @@ type loadCandidate struct {
 	tenant   fairqueue.Tenant
 	deadline int64
 	isDue    bool
+	// exchange is zero unless deadline is its displacedPosition.
+	exchange rankExchange
+}
+
+// postponeLoad adds loadCount to the source of c.deadline.
+func (c loadCandidate) postponeLoad(loadCount int64) {
+	if c.exchange.displaced != nil {
+		c.exchange.displaced.positionOffset += loadCount
+	} else {
+		c.target.load.requestIndex += loadCount
+	}
 }
 
 // loadCandidates has at most one element for each tenant.

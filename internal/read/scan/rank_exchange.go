@@ -1,0 +1,30 @@
+package scan
+
+// A rankExchange keeps ranks from postponing the long lists of one priority relative to short lists. Each load has a position,
+// which is its deadline without a rank. At the earliest position of the long lists, their load with the earliest deadline
+// starts, and the two loads exchange their positions. So long lists together get as many loads as without ranks.
+type rankExchange struct {
+	// preferred has the earliest deadline, and preferredPosition is its own position.
+	preferred                            *slot
+	preferredDeadline, preferredPosition int64
+	// displaced has the earliest position.
+	displaced         *load
+	displacedPosition int64
+}
+
+func (e rankExchange) addLoad(added *slot, deadline, position int64) rankExchange {
+	if e.preferred == nil || deadline < e.preferredDeadline {
+		e.preferred, e.preferredDeadline, e.preferredPosition = added, deadline, position
+	}
+	if e.displaced == nil || position < e.displacedPosition {
+		e.displaced, e.displacedPosition = added.load, position
+	}
+	return e
+}
+
+// exchangePositions follows the start of e.preferred. It does nothing for the zero rankExchange.
+func (e rankExchange) exchangePositions() {
+	if e.displaced != nil {
+		e.displaced.positionOffset += e.preferredPosition - e.displacedPosition
+	}
+}
