@@ -207,6 +207,9 @@ func (s *Stream) executeNextCommand() (waitReason, error) {
 	}
 	s.round.commandCount++
 	if response := s.executeCommand(s.takeCommand()); response != nil {
+		if s.stopsAfterRefusal && response.Created && response.Canceled {
+			defer s.End(errWatchRefused)
+		}
 		return waitNone, s.writeResponse(p, response)
 	}
 	p.discard()

@@ -13,6 +13,7 @@ func (s *Stream) SetUserAgent(userAgent string) {
 	s.resumesAtCreatedHeader = strings.Contains(userAgent, "grpc-node") || strings.Contains(userAgent, "grpc-java")
 	s.reportsCancellations = s.resumesAtCreatedHeader
 	s.dropsRefusals = MayDropRefusals(userAgent)
+	s.stopsAfterRefusal = strings.Contains(userAgent, "grpc-node")
 }
 
 // MayDropRefusals reports whether userAgent can be that of python3-etcd3, for which a refusal must end the stream.

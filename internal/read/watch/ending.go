@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"fmt"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -11,6 +12,9 @@ import (
 // endingIntervalCount monitor intervals, 1 s by default, limit the time from End to the end of a stream.
 const endingIntervalCount = 4
 
+// errWatchRefused follows a refusal, so that the client sends its remaining create requests on a new stream.
+var errWatchRefused = fmt.Errorf("%w: a watch was refused; resume the others", ErrAborted)
+
 // ending is the state of a stream after its first End.
 type ending struct {
 	err error
@@ -20,19 +24,21 @@ type ending struct {
 
 // End ends the stream with err, and sends no further revision. It does not block.
 //
-// clientv3 resumes each watch after its last response, which for an idle one can be compacted. So it first
-// gets the rest of a begun revision, and then the progress of those watches, unless that takes too long.
+// clientv3 and npm's etcd3 resume each watch after its last response, which for an idle one can be compacted. So they first
+// get the rest of a begun revision, and then the progress of those watches, unless that takes too long.
 func (s *Stream) End(err error) {
 	if !s.ending.CompareAndSwap(nil, &ending{err: err}) {
 		return
 	}
-	if !s.mayBeClientV3() {
+	if !s.acceptsFinalProgress() {
 		s.fail(err)
 		return
 	}
 	s.failLater(err)
 	s.wakeSender()
 }
+
+func (s *Stream) acceptsFinalProgress() bool { return s.mayBeClientV3() || s.stopsAfterRefusal }
 
 // failLater is fail after endingIntervalCount monitor intervals. The delay also paces Patroni, which watches again at once.
 func (s *Stream) failLater(err error) {
@@ -42,7 +48,7 @@ func (s *Stream) failLater(err error) {
 // sendFinalProgress is the only step after End. It notifies no watcher that could resume without
 // it, because a caller of clientv3 that has requested no notifications may not expect one.
 func (s *Stream) sendFinalProgress(e *ending) (waitReason, error) {
-	if !s.mayBeClientV3() {
+	if !s.acceptsFinalProgress() {
 		return waitNone, e.err
 	}
 	if e.watchers == nil {

@@ -56,8 +56,9 @@ type Stream struct {
 	isGoClient bool
 	// reportsCancellations means that the library is known to pass the cancel_reason of a running watch to its caller.
 	// dropsRefusals means that it can be python3-etcd3, which takes a refused watch for a running one.
-	reportsCancellations, dropsRefusals bool
-	clientKind                          ClientKind
+	// stopsAfterRefusal means that it can be npm's etcd3, which sends no create request on a stream after a refused one.
+	reportsCancellations, dropsRefusals, stopsAfterRefusal bool
+	clientKind                                             ClientKind
 	// isBackup is Client.IsBackup.
 	isBackup bool
 	sender

@@ -4,9 +4,12 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"levee.example/levee/internal/storage/mvcc"
 )
 
 var errTooManyWatchers = errors.New("too many watchers")
@@ -71,4 +74,24 @@ func TestWatchOfPythonAboveTheLimitEndsItsStream(t *testing.T) {
 	_, err := s.receive()
 	require.ErrorIs(t, err, errTooManyWatchers)
 	require.Zero(t, limit.watcherCount.Load())
+}
+
+// npm's etcd3 sends no create request after a refusal, until it has a new stream. There, it resumes each watch after its last response.
+func TestRefusalEndsAStreamOfNodeAfterItsProgress(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{MonitorInterval: time.Minute})
+	s := f.openStreamWithUserAgent("grpc-node-js/1.14.0")
+	s.server.SetWatcherLimit(new(singleWatcherLimit))
+	request := &pb.WatchCreateRequest{Key: []byte("a")}
+	idle := s.createWatch(request)
+	f.putKeys("other/", 3, 1)
+	f.Compact(mvcc.Revision(f.getRevision()))
+	f.waitForPublication()
+
+	s.sendCreate(request)
+	header := newTestHeader(f.getRevision())
+	s.requireNext(&pb.WatchResponse{Header: header, WatchId: noWatchID, Created: true, Canceled: true, CancelReason: errTooManyWatchers.Error()})
+	s.requireNext(&pb.WatchResponse{Header: header, WatchId: idle.WatchId})
+	_, err := s.receive()
+	require.ErrorIs(t, err, ErrAborted)
 }
