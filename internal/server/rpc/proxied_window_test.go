@@ -38,6 +38,23 @@ func TestProxiedRequestNeedsNoWindowUpdateAndIsCharged(t *testing.T) {
 	})
 }
 
+// nghttpx sends no SETTINGS_ENABLE_PUSH.
+func TestProxyIsRecognizedByItsHeaders(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, waitForEnd)
+	for header, isProxied := range map[string]bool{"via": true, "x-forwarded-proto": true, "x-forwarded-for": false} {
+		for _, userAgent := range []string{"grpc-go/1", "grpc-python/1"} {
+			client := server.dialUnread(t)
+			require.NoError(t, client.WriteSettings())
+			client.readUntilAcknowledgement()
+			client.openStream("user-agent", userAgent, header, "value")
+			require.Equal(t, isProxied, slices.ContainsFunc(client.readWindowSettings(), func(windowBytes uint32) bool {
+				return windowBytes >= maxMessageBytes+grpccall.MessagePrefixBytes
+			}), "header %s, userAgent %s", header, userAgent)
+		}
+	}
+}
+
 func TestProxiedRequestsBeyondTheirMemoryAreRefused(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, waitForEnd)

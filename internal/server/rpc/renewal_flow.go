@@ -13,12 +13,12 @@ const (
 
 // setRequestWindow exempts the many small requests of a bidirectional call from pacing, and puts renewals first.
 func (s *Stream) setRequestWindow() {
-	t, stream, windowBytes := s.connection.transport.Load(), s.transport.GetStream(), s.connection.server.transportOptions.StreamWindowBytes
+	stream, windowBytes := s.transport.GetStream(), s.connection.server.transportOptions.StreamWindowBytes
 	if s.method.isRenewal {
 		windowBytes = renewalWindowBytes
 	}
 	if s.method.isRenewal && s.isClientGRPCGo() {
-		if stream.PrioritizeInput(); t.HasPushSetting() {
+		if stream.PrioritizeInput(); s.isProxied() {
 			// HAProxy stops reading a connection while one of its streams is full. If renewals waited for credit while
 			// their responses do, neither update would be read. So only memory limits a backlog, by a refusal of its stream.
 			windowBytes = http2.UnlimitedWindowBytes
