@@ -35,7 +35,7 @@ func newMigrateCommand() *cobra.Command {
 		}
 		return err
 	}
-	command.AddCommand(newMigrateCutoverCommand(), newMigrateAbortCommand(), newMigratePromoteCommand(), newMigrateFenceCommand())
+	command.AddCommand(newMigrateCutoverCommand(), newMigrateAbortCommand(), newMigratePromoteCommand(), newMigrateFenceCommand(), newMigrateUnfenceCommand())
 	return command
 }
 
@@ -136,6 +136,17 @@ func newMigrateFenceCommand() *cobra.Command {
   levee snapshot save backup.db
   levee snapshot export backup.db etcd.db --keep-revisions`,
 	}, follow.FenceCluster, "The cluster is fenced at revision %d.\n")
+}
+
+func newMigrateUnfenceCommand() *cobra.Command {
+	return addSingleClusterAction(&cobra.Command{
+		Use:   "unfence",
+		Short: "Make the source of a cutover serve again after its target is lost",
+		Long: "Make the source of a cutover serve again after its target is lost for good. Writes that the target has accepted are lost.\n\n" +
+			"The target is not asked, so keep it from starting again, and make sure that no stop command is pending.\n" +
+			"If the target runs, use `levee migrate abort`.",
+		Example: "  levee migrate unfence --endpoints source-1:2379,source-2:2379",
+	}, follow.UnfenceCluster, "The fence is removed at revision %d.\n")
 }
 
 // addSingleClusterAction makes command run action on --endpoints, and print the resulting revision with resultFormat.

@@ -49,7 +49,7 @@ func (s *Server) guardRequest(fullName string, stream Stream, request any) (Stre
 	guarded := s.newGuardedStream(stream)
 	guarded.request, guarded.phase = request, s.newPhaseGuard(fullName, stream)
 	guarded.session.isExemptFromRate = requestsOnlyInfo(fullName, stream)
-	return guarded, guarded.authorizeRequest(request)
+	return guarded, cmp.Or(guarded.authorizeRequest(request), checkFenceRemoval(stream, request))
 }
 
 func (g *guardedStream) authorizeRequest(request any) error {

@@ -21,7 +21,7 @@ const stoppingAdvice = "a cutover has fenced the source and may have stopped it,
 const changedSourceAdvice = "if --stop-source-command has stopped the source, start it again, because the target may lack its last changes"
 
 // lostTargetAdvice removes a fence without the target's consent.
-const lostTargetAdvice = "if the target is lost for good and no stop command is pending, `etcdctl alarm disarm` on the source removes the fence"
+const lostTargetAdvice = "if the target is lost for good and no stop command is pending, `levee migrate unfence --endpoints SOURCE` removes the fence"
 
 var errPromotedMeanwhile = errors.New("`levee migrate promote` or another cutover has made the target serve, so the source's fence stays: make sure that the source is stopped")
 
@@ -66,7 +66,7 @@ func AbortCutover(ctx context.Context, options Options) error {
 		response, err := m.source.sendAlarmRequest(ctx, pb.AlarmRequest_GET, 0)
 		if err == nil && len(response.Alarms) > 0 {
 			return fmt.Errorf("the source keeps the CORRUPT alarm of member %x, which is no fence of the aborted cutover; "+
-				"if it is that of a target which is lost, or whose ID --force-new-cluster has changed, run `etcdctl alarm disarm`", response.Alarms[0].MemberID)
+				"if it is that of a target which is lost, or whose ID --force-new-cluster has changed, run `levee migrate unfence --endpoints SOURCE`", response.Alarms[0].MemberID)
 		}
 		return err
 	})

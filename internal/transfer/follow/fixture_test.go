@@ -91,5 +91,9 @@ func disarmAlarms(t *testing.T, client *clientv3.Client) {
 	require.NoError(t, err)
 }
 
+func (p *clusterPair) unfenceSource() {
+	require.NoError(p.t, getError(follow.UnfenceCluster(p.t.Context(), p.options.Source, p.t.Output())))
+}
+
 // getError drops the response of a call.
 func getError[Response any](_ Response, err error) error { return err }

@@ -27,6 +27,9 @@ func ForcePromotion(ctx context.Context, cluster Cluster, output io.Writer) (las
 	previous, err := target.identifyTarget(ctx)
 	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
+	if err == nil && previous.Phase == changes.Promoted {
+		err = target.checkPromotedUnfenced(ctx)
+	}
 	status := previous
 	// It starts no session, so a cutover that finds a later session and no promotion may remove its fence.
 	for err == nil && (status.Phase == changes.Streaming || status.Phase == changes.Stopping) {
@@ -53,14 +56,21 @@ func ForcePromotion(ctx context.Context, cluster Cluster, output io.Writer) (las
 	return status.Revision, nil
 }
 
+// checkPromotedUnfenced returns an error if a promoted cluster has become the source of a later cutover.
+func (c *connection) checkPromotedUnfenced(ctx context.Context) error {
+	alarms, err := c.sendAlarmRequest(ctx, pb.AlarmRequest_GET, 0)
+	if err == nil && len(alarms.Alarms) > 0 {
+		return fmt.Errorf("the target was promoted earlier, and is fenced itself by the CORRUPT alarm of member %x: use a new target, and list only its members in --endpoints", alarms.Alarms[0].MemberID)
+	}
+	return err
+}
+
 // checkEarlierCutover returns an error unless a promoted target serves in place of the cluster at sourceConnection.
 func (m *migration) checkEarlierCutover(ctx context.Context, sourceConnection *connection, status changes.Status) error {
 	targetContext, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
-	if alarms, err := m.target.sendAlarmRequest(targetContext, pb.AlarmRequest_GET, 0); err != nil {
+	if err := m.target.checkPromotedUnfenced(targetContext); err != nil {
 		return err
-	} else if len(alarms.Alarms) > 0 {
-		return fmt.Errorf("the target was promoted earlier, and is fenced itself by the CORRUPT alarm of member %x: use a new target", alarms.Alarms[0].MemberID)
 	}
 	sourceContext, cancel := context.WithTimeout(ctx, formerSourceTimeout)
 	defer cancel()

@@ -67,7 +67,7 @@ func TestOtherStandbyOfAFencedSourceIsNotComplete(t *testing.T) {
 	require.Less(t, int64(p.readTargetStatus().CompleteMicroseconds), switchTime.UnixMicro())
 	require.Eventually(t, isReported.Load, time.Minute, 10*time.Millisecond)
 
-	disarmAlarms(t, p.sourceClient)
+	p.unfenceSource()
 	p.waitForTargetStatus(func(status changes.Status) bool { return int64(status.CompleteMicroseconds) > switchTime.UnixMicro() })
 }
 

@@ -89,7 +89,7 @@ func TestDisarmedFenceEndsTheStop(t *testing.T) {
 	t.Parallel()
 	p := startClusterPair(t)
 	p.options.StopSource = func(ctx context.Context) error {
-		disarmAlarms(t, p.sourceClient)
+		p.unfenceSource()
 		<-ctx.Done()
 		return nil
 	}
@@ -98,7 +98,7 @@ func TestDisarmedFenceEndsTheStop(t *testing.T) {
 
 	// Without a running cutover, the follower ends the phase, so that a promotion does not claim to be complete.
 	p.interruptStop()
-	disarmAlarms(t, p.sourceClient)
+	p.unfenceSource()
 	last := putKey(t, p.source.NewClient(), "key")
 	waitForRevision, stop := startFollowing(t, p.options.Options, p.target)
 	waitForRevision(last)
@@ -128,7 +128,7 @@ func TestCutoverChecksWhichClustersItWasGiven(t *testing.T) {
 	wrongSource := newOptions(t, other, p.target)
 	require.ErrorContains(t, getError(follow.CutOver(t.Context(), wrongSource)), "promoted earlier as a copy of cluster")
 	require.ErrorContains(t, getError(follow.Follow(t.Context(), wrongSource.Options)), "promoted earlier as a copy of cluster")
-	disarmAlarms(t, p.source.NewClient())
+	p.unfenceSource()
 	require.ErrorContains(t, getError(follow.CutOver(t.Context(), p.options)), "the source accepts writes too")
 }
 
@@ -178,7 +178,7 @@ func TestCutoverReportsAWriteAfterADisarmDuringThePromotion(t *testing.T) {
 	t.Parallel()
 	p := startClusterPair(t)
 	_, err := follow.CutOver(t.Context(), p.getOptionsWithHook("promoting the target", func() {
-		disarmAlarms(t, p.sourceClient)
+		p.unfenceSource()
 		putKey(t, p.source.NewClient(), "key")
 	}))
 	require.ErrorContains(t, err, "the target serves without the writes")
@@ -222,7 +222,7 @@ func TestAbortReportsAFenceThatItCannotRemove(t *testing.T) {
 	p.target.Stop()
 	p.target.Arguments = append(p.target.Arguments, "--force-new-cluster")
 	p.target.Start()
-	require.ErrorContains(t, follow.AbortCutover(t.Context(), p.options.Options), "`etcdctl alarm disarm`")
+	require.ErrorContains(t, follow.AbortCutover(t.Context(), p.options.Options), "`levee migrate unfence")
 }
 
 func TestAbortSucceedsAfterAnotherCommandHasReplacedTheSession(t *testing.T) {
