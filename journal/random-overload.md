@@ -134,3 +134,10 @@ That commit [overstated unaccounted memory](bugs/unaccounted-memory-across-scrap
 
 Two of those seeds were started again for release 0.5.0, on four loaded cores, and stopped after 2 minutes for their disk space. The longest gap was 0.4 s in 2 GiB (41085503), and 1.5 s in 512 MiB (18262243651182422655).
 Neither reached the deletion of its largest table, so they do not show that the gap of 88 s is gone.
+
+With the [fix for back-pressure](bugs/back-pressure-stops-all-writes.md), 18 rounds of seed 41085503 ran in 2 GiB on two cores: 1000015, 17, 1000025 to 28, 1000035 to 41, 1000041 and 42. The longest gap was 3.9 s.
+Round 42 began by deleting 400 MiB of keys of 8 kB, with a gap of 0.7 s. Its first six rounds in 512 MiB had at most 4.0 s. So the gap of 88 s did not recur.
+The seed's largest tables have 1.4 GiB of keys. They remain untested, because these runs were stopped at 3.4 to 4.5 GiB of disk space.
+
+Seed 790060384 had one further gap in 128 MiB at 8f7433be: 10.0 s in round 41, while the 8,192 clients of another test shared its two cores. Reads timed out, and back-pressure delayed nothing.
+Without that test, the round had 0.6 s alone and 1.6 s in the whole run, at 0dabaaef.

@@ -8,7 +8,7 @@ Merges take the newest runs first, so they started on each of these, and complet
 Also, a merge lowers the count only when it ends, and a Put of 33 bytes waited for that like one of a megabyte.
 
 **Fix.** The background copier waits at 48 runs, unless the disk is nearly full. Complete back-pressure still admits 64 KiB per second, except at the memory limit of small index tables, which no rate of bytes bounds.
-In the same rounds, the count stayed at or below 48, and the longest gap was 1.3 s.
+The whole run is valid at 0dabaaef, with at most 48 runs. Those three rounds had gaps of at most 0.7 s.
 
 **Cost.** While the copier waits, the log keeps its values. A member that cannot merge the writes of other members' clients now collects log instead of runs, until its disk is nearly full.
 
