@@ -90,7 +90,7 @@ patroni-test:
 # Every fault at every step of a cutover and of a reload, from each source. cluster-test runs four of these cases.
 migration-fault-test: bin/etcd-3.5 bin/etcd-3.6 bin/etcd bin/etcdutl
 	go test -tags invariants -count=1 -timeout 2h ./test/migration -run TestMigrationSurvivesAFaultAtEachStep \
-		-fault-sources etcd-3.5,etcd-3.6,etcd,levee $(MIGRATION_FAULT_FLAGS)
+		-fault-sources etcd-3.5,etcd-3.6,etcd,levee,etcd-auth,levee-auth $(MIGRATION_FAULT_FLAGS)
 
 # It refuses a released version, because those fixtures stand for data that users have.
 format-fixtures:

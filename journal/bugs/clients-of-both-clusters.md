@@ -25,11 +25,11 @@ The tester of this fix found three remainders. Each test is expected to fail.
 
 | Bug | Why it is open | Test |
 |---|---|---|
-| A lease with a TTL of 2 s, or a `DialTimeout` of 1 s, ends before its first renewal | clientv3 waits 0.5 s after each refused stream. The members could tell each other to drain that host's connections, but that would also disconnect every other client of the host. Not built | `TestClientsOfBothClustersKeepTheirLeasesWithShortTimeouts` |
-| A watch with the standby's token ends with `invalid auth token` | The source refuses it, and may be etcd. To the standby, a client that cannot reach the source equals one that lists only the standby, which needs its token. Not attempted | `TestWatchOfAClientOfBothClustersOutlivesTheTokenOfTheStandby` |
+| A lease with a TTL of 2 s, or a `DialTimeout` of 1 s, ends before its first renewal | clientv3 waits 0.5 s after each refused stream. An attempt also diverted `LeaseGrant` like a renewal stream. The test then lost 2 of 240 leases instead of 16 of 80, because a grant that reaches the source first removes no member from the round robin. It was dropped: it does nothing for a stream that reopens, and each grant would drain connections | `TestClientsOfBothClustersKeepTheirLeasesWithShortTimeouts` |
+| A watch with the standby's token ends with `invalid auth token` | The source refuses it, and may be etcd. To the standby, a client that cannot reach the source equals one that lists only the standby, which needs its token. An attempt made a Levee source end such a stream with `Unavailable`. The test passed, but a client with a fixed invalid token then got no error, and opened 112 streams in 10 s. etcd cannot be changed in that way | `TestWatchOfAClientOfBothClustersOutlivesTheTokenOfTheStandby` |
 | `GetStream` fails | clientv3 never repeats it, and gRPC does so only once. The attempt below failed | `TestRangeStreamsOfAClientOfBothClustersReachTheOneThatServes` |
 
-The attempt diverted `RangeStream` like a watch. These are the failures in 20 calls, with one endpoint of the source:
+The last attempt diverted `RangeStream` like a watch. These are the failures in 20 calls, with one endpoint of the source:
 
 | Endpoints of the standby | Pause between calls | Without | With GOAWAY |
 |---|---|---|---|

@@ -78,11 +78,11 @@ func startWorkload(t *testing.T, endpoints []string, options workloadOptions) *w
 	return w
 }
 
-// recordEvents returns zero, or the revision from which to watch again after a token of the other cluster, as docs/migration.md says.
+// recordEvents returns zero, or the revision from which to watch again after a failed login.
 func (w *workload) recordEvents(responses clientv3.WatchChan, firstRevision int64) (nextRevision int64) {
 	for response := range responses {
 		w.mutex.Lock()
-		if err := response.Err(); err != nil && w.login.user != "" && strings.Contains(err.Error(), rpctypes.ErrInvalidAuthToken.Error()) {
+		if err := response.Err(); err != nil && w.login.user != "" && isLoginError(err) {
 			defer w.mutex.Unlock()
 			return max(firstRevision, w.lastWatchedRevision+1)
 		}
@@ -102,6 +102,13 @@ func (w *workload) recordEvents(responses clientv3.WatchChan, firstRevision int6
 		w.mutex.Unlock()
 	}
 	return 0
+}
+
+// isLoginError reports a token of the other cluster, or an election during the Authenticate that precedes each stream. clientv3 ends a watch after both.
+func isLoginError(err error) bool {
+	return slices.ContainsFunc([]error{rpctypes.ErrInvalidAuthToken, rpctypes.ErrTimeout, rpctypes.ErrLeaderChanged}, func(cause error) bool {
+		return strings.Contains(err.Error(), cause.Error())
+	})
 }
 
 // writeKeys ignores failed writes, which may or may not take effect.
