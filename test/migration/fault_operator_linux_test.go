@@ -191,7 +191,12 @@ func (o *operator) completeMigration(remedy stoppingRemedy) {
 			runProgram(o.t, o.migrator.binary, append([]string{"migrate", "promote", "--endpoints", strings.Join(o.target.GetEndpoints(), ",")}, o.login.getFlags("--user")...)...)
 			continue
 		}
+		wasSourceStopped := len(o.stoppedMembers) > 0
 		o.startSource()
+		if o.isUserRemoved && wasSourceStopped && phase == changes.Streaming && o.commands[followerSubject].hasExited() {
+			// A command that starts beside a stopped source fails, and the cutover has asked for one to remove its fence.
+			o.startFollower()
+		}
 		if phase == changes.Stopping && remedy == abortRemedy {
 			require.NoError(o.t, o.addCommand(cutoverSubject, o.migrator.startCommand("abort")).waitForExit())
 		}
