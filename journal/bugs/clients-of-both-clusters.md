@@ -21,12 +21,13 @@
 
 ## Open
 
-The tester of this fix found three remainders. Each test is expected to fail.
+The tester of this fix found three remainders, and the fault matrix a fourth. Each test is expected to fail.
 
 | Bug | Why it is open | Test |
 |---|---|---|
 | A lease with a TTL of 2 s, or a `DialTimeout` of 1 s, ends before its first renewal | clientv3 waits 0.5 s after each refused stream. An attempt also diverted `LeaseGrant` like a renewal stream. The test then lost 2 of 240 leases instead of 16 of 80, because a grant that reaches the source first removes no member from the round robin. It was dropped: it does nothing for a stream that reopens, and each grant would drain connections | `TestClientsOfBothClustersKeepTheirLeasesWithShortTimeouts` |
 | A watch with the standby's token ends with `invalid auth token` | The source refuses it, and may be etcd. To the standby, a client that cannot reach the source equals one that lists only the standby, which needs its token. An attempt made a Levee source end such a stream with `Unavailable`. The test passed, but a client with a fixed invalid token then got no error, and opened 112 streams in 10 s. etcd cannot be changed in that way | `TestWatchOfAClientOfBothClustersOutlivesTheTokenOfTheStandby` |
+| A login on a standby fails on an overloaded machine | The fault matrix with Auth found it. A pause of 0.5 s restarts the count of a client's repetitions, and clientv3 makes only 100 attempts. Not attempted | `TestStalledClientLogsInOnAStandby` |
 | `GetStream` fails | clientv3 never repeats it, and gRPC does so only once. The attempt below failed | `TestRangeStreamsOfAClientOfBothClustersReachTheOneThatServes` |
 
 The last attempt diverted `RangeStream` like a watch. These are the failures in 20 calls, with one endpoint of the source:

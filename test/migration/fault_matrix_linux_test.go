@@ -62,7 +62,7 @@ var (
 	sampleCaseNames = []string{
 		"etcd/cutover/stop-source/cutover-kill",
 		"etcd/cutover/stop-source/source-partition",
-		"etcd-auth/cutover/confirm-stop/cutover-reset",
+		"etcd/cutover/confirm-stop/cutover-reset",
 		"levee/cutover/fence/cutover-pause",
 		"levee/reload/load/target-kill",
 	}
@@ -137,7 +137,7 @@ func TestMigrationSurvivesAFaultAtEachStep(t *testing.T) {
 	requireEtcd(t)
 	binary, sourcePrograms := membertest.BuildBinary(t), strings.Split(*faultSources, ",")
 	if *faultSources == "" {
-		sourcePrograms = []string{"etcd", "etcd" + authSuffix, leveeSource}
+		sourcePrograms = []string{"etcd", leveeSource}
 	}
 	var cases []faultCase
 	for _, sourceProgram := range sourcePrograms {

@@ -118,3 +118,23 @@ func TestWatchOfAClientOfBothClustersOutlivesTheTokenOfTheStandby(t *testing.T) 
 		require.Len(t, response.Events, 1)
 	})
 }
+
+// The member counts the attempts of a client that has no other endpoint, and starts again after a pause of 0.5 s.
+func TestStalledClientLogsInOnAStandby(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "there is no connection available", func(t *testing.T) {
+		attemptCount := 0
+		delayAttempt := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoker grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			if attemptCount++; attemptCount%15 == 0 {
+				time.Sleep(600 * time.Millisecond)
+			}
+			return invoker(ctx, method, request, response, connection, options...)
+		}
+		client, err := clientv3.New(clientv3.Config{
+			Endpoints: []string{startPairWithAuth(t).target.ClientURL}, Username: "root", Password: "password", DialTimeout: time.Minute, Logger: zap.NewNop(),
+			DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(delayAttempt)},
+		})
+		require.NoError(t, err)
+		require.NoError(t, client.Close())
+	})
+}
