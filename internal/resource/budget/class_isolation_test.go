@@ -11,7 +11,7 @@ func TestFloodsOfAllOtherPoolsLeaveEachClassWorking(t *testing.T) {
 	const callBytes = 32 << 10
 	plan, err := NewPlan(MinimumBytes, 2<<20)
 	require.NoError(t, err)
-	for _, class := range []RequestPools{plan.Reads, plan.Writes, plan.Watches, plan.Control, plan.Renewals, plan.Health} {
+	for _, class := range []RequestPools{plan.Reads, plan.Writes, plan.Watches, plan.Control, plan.Renewals, plan.Health, plan.Logins} {
 		needed := []*Pool{class.Streams, class.Messages, class.Responses}
 		var held []*Reservation
 		for _, pool := range plan.GetPools() {

@@ -69,10 +69,10 @@ type Plan struct {
 	// ProbeConnections admits HTTP, and no gRPC, while Connections is full.
 	ProbeConnections *Pool
 	// Each class of RPC has its own pools, so that an overloaded class leaves the others working.
-	Reads, Writes, Watches, Control, Renewals, Health RequestPools
-	Watchers, PreviousValues                          *Pool
-	ListSend                                          *Pool
-	WatchSend                                         *Pool
+	Reads, Writes, Watches, Control, Renewals, Health, Logins RequestPools
+	Watchers, PreviousValues                                  *Pool
+	ListSend                                                  *Pool
+	WatchSend                                                 *Pool
 	// RangeSort is apart from ListSend, so that a sort never holds memory of the pool that it waits for.
 	// It also holds the scratch memory of list compression.
 	RangeSort *Pool
@@ -214,5 +214,8 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	p.NestedMessages = p.AddPool("nested_messages", Transient, 0, 0)
 	p.RangeSort = addPool("range_sort", Transient, 0.1, 1<<20)
 	p.Reads.Responses, p.Writes.Responses, p.Watches.Responses, p.Control.Responses = p.ListSend, p.ListSend, p.WatchSend, p.Control.Messages
+	// A login precedes a renewal stream. It needs no credentials and can wait for bcrypt, so its pool is not Essential.
+	p.Logins = p.Reads
+	p.Logins.Streams, p.Logins.Responses = addPool("login_streams", Transient, 0.05, 0), p.Control.Messages
 	return p, nil
 }

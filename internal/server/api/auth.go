@@ -16,8 +16,10 @@ import (
 // getAuthMethods returns etcd's Auth service.
 func (s *Server) getAuthMethods() []Method {
 	builder := newResponseBuilder(nil)
+	authenticate := newAuthReadMethod(s, pb.Auth_Authenticate_FullMethodName, s.authenticateUser, sendSmallResponse)
+	authenticate.Pools = s.Plan.Logins
 	return []Method{
-		newAuthReadMethod(s, pb.Auth_Authenticate_FullMethodName, s.authenticateUser, sendSmallResponse),
+		authenticate,
 		newAuthReadMethod(s, pb.Auth_AuthStatus_FullMethodName, s.getAuthStatus, sendSmallResponse),
 		newAuthReadMethod(s, pb.Auth_UserGet_FullMethodName, s.getUser, builder.sendResponse),
 		newAuthReadMethod(s, pb.Auth_UserList_FullMethodName, s.listUsers, builder.sendResponse),

@@ -33,3 +33,26 @@ func TestAlarmCallsLeaveMemoryForHealthChecksAndRenewals(t *testing.T) {
 	require.True(t, tryReserveCall(healthpb.Health_Check_FullMethodName))
 	require.True(t, tryReserveCall(pb.Lease_LeaseKeepAlive_FullMethodName))
 }
+
+// clientv3 calls Authenticate before it opens a renewal stream.
+func TestListsLeaveMemoryForLogins(t *testing.T) {
+	const callBytes = 28 << 10
+	plan, err := budget.NewPlan(budget.MinimumBytes, 1<<20)
+	require.NoError(t, err)
+	var server api.Server
+	server.Plan = plan
+	pools := map[string][]*budget.Pool{}
+	for _, method := range server.GetMethods() {
+		pools[method.FullName] = []*budget.Pool{method.Pools.Streams, method.Pools.Responses}
+	}
+	var clientID budget.ClientID
+	for _, pool := range pools[pb.KV_Range_FullMethodName] {
+		for isReserved := true; isReserved; clientID++ {
+			_, isReserved = pool.TryReserve(clientID, callBytes)
+		}
+	}
+	for _, pool := range pools[pb.Auth_Authenticate_FullMethodName] {
+		_, isReserved := pool.TryReserve(clientID, callBytes)
+		require.True(t, isReserved, pool.GetStatus().Name)
+	}
+}
