@@ -45,6 +45,8 @@ type cache struct {
 	// startedLoadCount is the logical clock of the deadlines.
 	startedLoadCount int64
 	loadTurns        loadTurns
+	// wasLastLoadShort allows a rankExchange.
+	wasLastLoadShort bool
 	// throttledCounts has the number of lists of each generation that wait for the send rate, if that is
 	// positive. deadlineTimer starts the loads that they defer.
 	throttledCounts map[int64]int

@@ -78,7 +78,9 @@ type listPosition struct {
 	// isUncertain means that a remote list may already have ended, or be far past its position.
 	isUncertain bool
 	// isLong means that the loads of the list may be deferred for other lists of its generation, and theirs for it.
-	isLong     bool
+	isLong bool
+	// wasLong means that isLong held for an earlier page. The last pages of a long list have only a short range left.
+	wasLong    bool
 	generation int64
 	priority   fairqueue.Priority
 }
@@ -101,7 +103,9 @@ func (c *cache) openCursor(ctx context.Context, client budget.ClientID, selected
 		opened.rank = rank
 	}
 	id := hintID{opened.point, string(opened.rangeEnd)}
-	if previous, isFound := c.hints[id]; isFound && bytes.Compare(opened.remaining.Start, previous.remaining.Start) <= 0 {
+	previous, isFound := c.hints[id]
+	opened.position.wasLong = isFound && (previous.isLong || previous.wasLong)
+	if isFound && bytes.Compare(opened.remaining.Start, previous.remaining.Start) <= 0 {
 		// No page went to another member, so the next one is expected here too.
 		opened.readAheadEnd = opened.rangeEnd
 	}

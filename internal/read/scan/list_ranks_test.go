@@ -45,12 +45,40 @@ func (m compactingMember) WaitToSend(ctx context.Context, _ admission.Class, cli
 	return nil
 }
 
+// startShortLists makes clientCount clients list 2 MiB after each pause, until stopLists, which returns the number of lists.
+func (s *simulation) startShortLists(t *testing.T, firstClientID, clientCount int, pause time.Duration) (stopLists func() int64) {
+	const keyCount = 2 << 20 / bytesPerKey
+	var clients sync.WaitGroup
+	var listCount atomic.Int64
+	for index := range clientCount {
+		clients.Go(func() {
+			client, random := &simulatedClient{id: budget.ClientID(firstClientID + index), cpu: s.clientCPU}, rand.New(rand.NewPCG(1, uint64(index)))
+			for ; !s.hasEnded.Load(); time.Sleep(pause) {
+				first := random.IntN(s.members[0].keyCount - keyCount)
+				if _, err := s.listRange(client, 0, first, first+keyCount, false); !errors.Is(err, mvcc.ErrCompacted) {
+					assert.NoError(t, err)
+					listCount.Add(1)
+				}
+			}
+		})
+	}
+	return func() int64 {
+		s.hasEnded.Store(true)
+		clients.Wait()
+		return listCount.Load()
+	}
+}
+
 func TestListsThatTogetherExceedTheRetentionFinish(t *testing.T) {
 	t.Parallel()
 	// One list needs a fifth of the retention. Even with shared loads, all need about three times the retention.
 	const listCount, listBytes, maxAttemptCount = 48, 40 << 20, 100
-	for _, isPaginated := range []bool{false, true} {
-		t.Run(fmt.Sprint("isPaginated=", isPaginated), func(t *testing.T) {
+	for _, testCase := range []struct {
+		isPaginated      bool
+		shortClientCount int
+	}{{false, 0}, {true, 0}, {false, 2}} {
+		isPaginated := testCase.isPaginated
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newSimulation(t, simulatedStorm{coreCount: 0.3, adaptMember: func(member *simulatedMember) simulatedDependencies {
 					return compactingMember{member, fairqueue.NewSemaphore(1)}
@@ -73,7 +101,10 @@ func TestListsThatTogetherExceedTheRetentionFinish(t *testing.T) {
 						}
 					})
 				}
+				stopShortLists := s.startShortLists(t, listCount, testCase.shortClientCount, 100*time.Millisecond)
 				lists.Wait()
+				stopShortLists()
+				t.Logf("%d of %d lists finished, after %d failures", finishedCount.Load(), listCount, failureCount.Load())
 				require.GreaterOrEqual(t, failureCount.Load(), int64(listCount/2), "the lists do not exceed the retention")
 				require.EqualValues(t, listCount, finishedCount.Load())
 			})
@@ -97,7 +128,7 @@ func TestListsAreRankedOnlyAfterRecentFailures(t *testing.T) {
 
 func TestRankedListsDoNotYieldToShortLists(t *testing.T) {
 	t.Parallel()
-	const longListCount, longListBytes, shortClientCount, shortListBytes = 8, 40 << 20, 40, 2 << 20
+	const longListCount, longListBytes, shortClientCount = 8, 40 << 20, 40
 	// The result is the time until the last long list has ended, and the rate of the short ones until then.
 	measureLists := func(isRanked bool) (duration time.Duration, shortListsPerSecond float64) {
 		synctest.Test(t, func(t *testing.T) {
@@ -105,31 +136,18 @@ func TestRankedListsDoNotYieldToShortLists(t *testing.T) {
 			for isRanked && !s.members[0].scanner.ranking.isActive() {
 				s.members[0].scanner.ranking.recordCompactedList()
 			}
-			var shortLists, longLists sync.WaitGroup
-			var shortListCount atomic.Int64
-			listBytesAt := func(client *simulatedClient, first, sizeBytes int) {
-				_, err := s.listRange(client, 0, first, first+sizeBytes/bytesPerKey, false)
-				assert.NoError(t, err)
-			}
-			keyCount, startTime := s.members[0].keyCount, time.Now()
-			for index := range shortClientCount {
-				shortLists.Go(func() {
-					client, random := &simulatedClient{id: budget.ClientID(longListCount + index), cpu: s.clientCPU}, rand.New(rand.NewPCG(1, uint64(index)))
-					for ; !s.hasEnded.Load(); shortListCount.Add(1) {
-						listBytesAt(client, random.IntN(keyCount-shortListBytes/bytesPerKey), shortListBytes)
-					}
-				})
-			}
+			var longLists sync.WaitGroup
+			stopShortLists, startTime := s.startShortLists(t, longListCount, shortClientCount, 0), time.Now()
 			for index := range longListCount {
 				longLists.Go(func() {
-					listBytesAt(&simulatedClient{id: budget.ClientID(index), cpu: s.clientCPU}, index*keyCount/longListCount, longListBytes)
+					first := index * s.members[0].keyCount / longListCount
+					_, err := s.listRange(&simulatedClient{id: budget.ClientID(index), cpu: s.clientCPU}, 0, first, first+longListBytes/bytesPerKey, false)
+					assert.NoError(t, err)
 				})
 			}
 			longLists.Wait()
 			duration = time.Since(startTime)
-			shortListsPerSecond = float64(shortListCount.Load()) / duration.Seconds()
-			s.hasEnded.Store(true)
-			shortLists.Wait()
+			shortListsPerSecond = float64(stopShortLists()) / duration.Seconds()
 		})
 		t.Logf("isRanked=%t: long lists took %v, beside %.0f short lists a second", isRanked, duration, shortListsPerSecond)
 		return duration, shortListsPerSecond

@@ -88,7 +88,7 @@ func (l *load) computeRankDelay(now time.Time) int64 {
 }
 
 func (l *load) hasShortRequester() bool {
-	return slices.ContainsFunc(l.requesters, func(requester *cursor) bool { return !requester.position.isLong })
+	return slices.ContainsFunc(l.requesters, func(requester *cursor) bool { return !requester.position.isLong && !requester.position.wasLong })
 }
 
 // startLoadsLocked starts queued loads on the free workers.
@@ -112,7 +112,7 @@ func (c *cache) startLoadsLocked() {
 		}
 		chosen.exchange.exchangePositions()
 		target := chosen.target
-		target.load.isStarted = true
+		target.load.isStarted, c.wasLastLoadShort = true, target.load.hasShortRequester()
 		c.queuedLoadCount--
 		c.runningLoadCount++
 		c.startedLoadCount++
@@ -124,12 +124,17 @@ func (c *cache) startLoadsLocked() {
 }
 
 func (c *cache) canStartEarlyLocked(pending *load) bool {
+	return !c.wouldDelayThrottledListLocked(pending) && c.canLoadMoreLocked()
+}
+
+// wouldDelayThrottledListLocked reports whether a list at least as old as that of pending waits for the send rate.
+func (c *cache) wouldDelayThrottledListLocked(pending *load) bool {
 	for generation := range c.throttledCounts {
 		if generation <= pending.getGeneration() {
-			return false
+			return true
 		}
 	}
-	return c.canLoadMoreLocked()
+	return false
 }
 
 // canLoadMoreLocked reports whether one more load would wait for neither a worker nor tokens.
@@ -171,7 +176,7 @@ func (c *cache) findLoadCandidatesLocked() (candidates loadCandidates) {
 		}
 	}
 	for _, exchange := range exchanges {
-		if hasShortLoad && exchange.displacedPosition < exchange.preferredDeadline {
+		if hasShortLoad && c.wasLastLoadShort && exchange.displacedPosition < exchange.preferredDeadline && !c.wouldDelayThrottledListLocked(exchange.preferred.load) {
 			added := c.newCandidateLocked(exchange.preferred, exchange.displacedPosition)
 			added.exchange = exchange
 			candidates.addLoad(added)
