@@ -58,6 +58,12 @@ func (f *fixture) startRecording() (stopRecording func()) {
 
 // startRecordingWithoutWaiting returns once the command has written the head.
 func (f *fixture) startRecordingWithoutWaiting() (stopRecording func()) {
+	stopRecording = f.startRecorder()
+	f.waitUntil(func() bool { return f.getMetric("levee_backup_revision") > 0 })
+	return stopRecording
+}
+
+func (f *fixture) startRecorder() (stopRecording func()) {
 	f.metrics = prometheus.NewRegistry()
 	options := f.options
 	options.WorkDirectory, options.Metrics = f.t.TempDir(), f.metrics
@@ -69,7 +75,6 @@ func (f *fixture) startRecordingWithoutWaiting() (stopRecording func()) {
 		require.NoError(f.t, <-result)
 	})
 	f.t.Cleanup(stopRecording)
-	f.waitUntil(func() bool { return f.getMetric("levee_backup_revision") > 0 })
 	return stopRecording
 }
 

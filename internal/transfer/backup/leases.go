@@ -126,7 +126,7 @@ func (s *session) recordLeases(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		_ = wait.SleepFor(ctx, max(s.Interval/2, min(listingTimeDivisor*listingTime, time.Minute))) // The loop's condition checks ctx.
+		_ = wait.SleepFor(ctx, max(s.getPollInterval(), min(listingTimeDivisor*listingTime, time.Minute))) // The loop's condition checks ctx.
 	}
 	return ctx.Err()
 }
@@ -170,7 +170,10 @@ func (s *session) recordRemovedLeases(ctx context.Context) error {
 	}
 	// The table lacks the leases that have ended before the session. A reader finds them, and a new chain has none.
 	if err == nil && s.leases.listingCount == 1 && s.leases.firstIndex != s.open.ChainIndex {
-		s.open.AllLeasesSince = s.leases.firstIndex
+		// It takes effect only at the segment's end.
+		if s.open.AllLeasesSince = s.leases.firstIndex; s.Interval > maxSettingsAge {
+			s.segmentFull.Notify()
+		}
 	}
 	return err
 }

@@ -100,8 +100,10 @@ var errChainEnded = fmt.Errorf("%w: `levee backup` has missed revisions", ErrNot
 func (p *player) playSegment(s *segment, apply func(changes.Change) error) error {
 	isAfterTime := !p.Point.Time.IsZero() && s.EndTime.After(p.Point.Time)
 	if !p.Point.Time.IsZero() && p.target == noTarget {
-		if err := p.readTimeMarks(s, isAfterTime); err != nil || p.revision == p.target {
+		if err := p.readTimeMarks(s, isAfterTime); err != nil {
 			return err
+		} else if p.revision == p.target {
+			return p.playSettings(s, apply)
 		}
 	}
 	if err := p.checkContinuity(s); err != nil {
@@ -119,7 +121,7 @@ func (p *player) playSegment(s *segment, apply func(changes.Change) error) error
 		switch {
 		case !change.IsEvent():
 			// The TTL of a key's lease follows the key.
-			if change.Kind == changes.SetLease || nextRevision == 0 && !isAfterTime {
+			if change.Kind == changes.SetLease || nextRevision == 0 && (!isAfterTime || isRecordedBy(change, p.Point.Time)) {
 				p.recordLeaseChange(change, s.Index)
 				return apply(change)
 			}
@@ -139,6 +141,24 @@ func (p *player) playSegment(s *segment, apply func(changes.Change) error) error
 	}
 	p.revision, p.previous = min(max(p.revision, s.LastRevision), p.target), s.segmentRecord
 	return err
+}
+
+// playSettings is playSegment for a segment whose events all follow the target.
+func (p *player) playSettings(s *segment, apply func(changes.Change) error) error {
+	if s.Index == p.base.firstIndex || s.ChainIndex > p.base.firstIndex {
+		return nil
+	}
+	if err := p.checkContinuity(s); err != nil {
+		return err
+	}
+	hasPassedTarget := false
+	return s.visitChanges(func(change changes.Change) error {
+		if hasPassedTarget = hasPassedTarget || change.IsEvent() && change.Revision > p.target; change.IsEvent() || hasPassedTarget || !isRecordedBy(change, p.Point.Time) {
+			return nil
+		}
+		p.recordLeaseChange(change, s.Index)
+		return apply(change)
+	})
 }
 
 func (p *player) recordLeaseChange(change changes.Change, index segmentIndex) {

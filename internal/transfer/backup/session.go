@@ -30,7 +30,7 @@ const (
 // so all events that have arrived are stored although the cluster is lost.
 type session struct {
 	*recorder
-	// segmentFull is notified at maxSegmentBytes, and segmentEnded after that segment's end.
+	// segmentFull is notified at maxSegmentBytes or to end a segment early, and segmentEnded after that segment's end.
 	segmentFull, segmentEnded wait.Signal
 	// storedIndex is the last segment in the archive.
 	storedIndex atomic.Int64
@@ -119,6 +119,9 @@ func (s *session) addRevisions(ctx context.Context, revisions follow.Revisions) 
 }
 
 func (s *session) addChangeLocked(change changes.Change) error {
+	if !change.IsEvent() {
+		change = addRecordingTime(change)
+	}
 	if s.writeErr == nil {
 		s.writeErr = s.writer.addChange(change)
 	}
@@ -148,7 +151,10 @@ func (s *session) recordTimeMarks(ctx context.Context) error {
 		s.mutex.Lock()
 		markTime := time.Now().UTC()
 		if s.open.OutageTime.IsZero() && markTime.Sub(s.lastMarkTime) > maxSettingsAge {
-			s.open.OutageTime = s.lastMarkTime
+			// No later time of this segment can be restored.
+			if s.open.OutageTime = s.lastMarkTime; !s.lastMarkTime.IsZero() && s.Interval > maxSettingsAge {
+				s.segmentFull.Notify()
+			}
 		}
 		s.lastMarkTime = markTime
 		s.open.TimeMarks = appendTimeMark(s.open.TimeMarks, timeMark{Time: markTime, Revision: read.Revision, StartTime: read.Time.UTC(), IsStandby: read.IsStandby})

@@ -3,12 +3,29 @@ package backup
 import (
 	"bytes"
 	"context"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/transfer/changes"
 )
+
+// maxPollInterval separates the reads of leases, users, roles and tenants, however rarely segments are uploaded.
+const maxPollInterval = time.Second
+
+func (s *session) getPollInterval() time.Duration { return min(s.Interval/2, maxPollInterval) }
+
+// addRecordingTime returns change, which is no event, with the current time.
+func addRecordingTime(change changes.Change) changes.Change {
+	change.Version = time.Now().UnixMicro()
+	return change
+}
+
+// isRecordedBy is false for the changes of release 0.4.0, which have no time.
+func isRecordedBy(change changes.Change, limit time.Time) bool {
+	return change.Version != 0 && change.Version <= limit.UnixMicro()
+}
 
 // recordAuthChanges records the users and roles at the start, and after each change.
 func (s *session) recordAuthChanges(ctx context.Context) error {
@@ -20,7 +37,7 @@ func (s *session) recordAuthChanges(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		_ = wait.SleepFor(ctx, s.Interval/2) // The loop's condition checks ctx.
+		_ = wait.SleepFor(ctx, s.getPollInterval()) // The loop's condition checks ctx.
 	}
 	return ctx.Err()
 }
@@ -43,7 +60,7 @@ func (s *session) recordTenantChanges(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		_ = wait.SleepFor(ctx, s.Interval/2) // The loop's condition checks ctx.
+		_ = wait.SleepFor(ctx, s.getPollInterval()) // The loop's condition checks ctx.
 	}
 	return ctx.Err()
 }
