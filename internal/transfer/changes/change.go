@@ -51,6 +51,9 @@ const (
 	StagePut Kind = 14
 	// StageAuth stores Value as the part of a later SetAuth's value that starts at the offset in Version. It needs format version 5.
 	StageAuth Kind = 15
+	// ConfirmLeases declares that the leases which the source has revoked up to Revision are removed. A promotion removes each lease whose last key
+	// a later revision may have deleted as a revoke, from the session's first ConfirmLeases on. It needs format version 5.
+	ConfirmLeases Kind = 16
 )
 
 // ErrMalformed reports data that does not follow the format.
@@ -178,7 +181,7 @@ func (b Batch) Compress() (compressed Batch, summary Summary, err error) {
 			summary.HasDelete = true
 		case change.Kind == SetLease || change.Kind == RemoveLease:
 			summary.LeaseExistence[change.Lease] = change.Kind == SetLease
-		case change.Kind == SetSourceHistory:
+		case change.Kind == SetSourceHistory || change.Kind == ConfirmLeases:
 			summary.NeedsFormat5 = true
 		case change.Kind == StageAuth:
 			summary.NeedsFormat5, summary.StagedAuthBytes = true, max(summary.StagedAuthBytes, change.Version+int64(len(change.Value)))
@@ -225,7 +228,7 @@ func (c *Change) hasValidFields() bool {
 		_, err := tenant.DecodeSettingsList(c.Value)
 		return err == nil
 	default:
-		return c.Kind >= Put && c.Kind <= SetSourceHistory
+		return c.Kind >= Put && c.Kind <= ConfirmLeases
 	}
 }
 

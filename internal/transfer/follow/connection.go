@@ -184,8 +184,24 @@ func isTokenAccepted(ctx context.Context, member *grpc.ClientConn, token string)
 	return err == nil || isTransientError(err)
 }
 
+var errSourceSilent = fmt.Errorf("the source has not answered within %s", sourceProbeTimeout)
+
+// sourceCallLimitKey is the context key of limitSourceCalls.
+type sourceCallLimitKey struct{}
+
+// limitSourceCalls makes each callUnary to the source fail with errSourceSilent after sourceProbeTimeout.
+// A deadline would also cancel the calls to the target, and so lose a batch.
+func limitSourceCalls(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sourceCallLimitKey{}, true)
+}
+
 // callUnary is retry for an attempt that has a result, and takes at most callTimeout. A silent member delays it by about twice silenceTimeout.
 func callUnary[Result any](ctx context.Context, c *connection, attempt func(context.Context, *grpc.ClientConn) (Result, error)) (result Result, err error) {
+	if c.role == sourceRole && ctx.Value(sourceCallLimitKey{}) != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, sourceProbeTimeout, errSourceSilent)
+		defer cancel()
+	}
 	err = c.retryWithFailover(ctx, len(c.clients)-1, func(ctx context.Context, member *grpc.ClientConn) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()

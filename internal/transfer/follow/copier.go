@@ -72,7 +72,7 @@ func newCopier(m *migration, status changes.Status) *copier {
 	c.fence = m.newFence(status.Session)
 	c.copiedRevision.raiseRevision(status.Revision)
 	c.batcher.SendBatch = c.sendBatch
-	c.leases = &leaseCopier{source: m.source, batcher: &c.batcher, leases: map[mvcc.LeaseID]copiedLease{}}
+	c.leases = &leaseCopier{source: m.source, batcher: &c.batcher, leases: map[mvcc.LeaseID]copiedLease{}, spooled: &spooledLeases{}}
 	return c
 }
 
@@ -129,11 +129,12 @@ func (c *copier) start(ctx context.Context) error {
 	if err := c.leases.loadTargetLeases(ctx, c.target); err != nil {
 		return err
 	}
+	c.leases.spooled = newSpooledLeases(c.plan.TotalBytes)
 	if compacted > 0 && c.status.Phase == changes.Streaming {
 		c.reporter.reportStepf("the source has compacted up to revision %d, and the target has only %d: starting again with a snapshot", compacted, c.lastRevision)
 	}
 	if compacted > 0 || c.needsSnapshot || c.status.Phase == changes.Loading || !c.source.isLevee && sourceRevision-c.lastRevision > maxEtcdBacklogRevisionCount {
-		c.feed = startFeed(ctx, c.source, sourceRevision+1, c.directory, c.plan.TotalBytes)
+		c.feed = startFeed(ctx, c.source, sourceRevision+1, c.directory, c.plan.TotalBytes, c.leases.spooled)
 		if c.snapshotTenants, err = c.source.readTenants(ctx); err != nil {
 			return err
 		}
@@ -141,12 +142,15 @@ func (c *copier) start(ctx context.Context) error {
 			return err
 		}
 	} else {
-		c.feed = startFeed(ctx, c.source, c.lastRevision+1, c.directory, c.plan.TotalBytes)
+		c.feed = startFeed(ctx, c.source, c.lastRevision+1, c.directory, c.plan.TotalBytes, c.leases.spooled)
 		if err := c.checkContinuity(ctx); err != nil {
 			return err
 		}
 	}
 	if err := cmp.Or(c.recordEtcdProcesses(), c.recordHistoryID(ctx)); err != nil {
+		return err
+	}
+	if err := c.leases.confirmLeases(ctx, 0); err != nil {
 		return err
 	}
 	c.snapshotRevision = c.lastRevision
@@ -255,26 +259,45 @@ func (c *copier) copyAndRefreshUntil(ctx context.Context, isDone func() bool) er
 		if err := c.copyUntil(ctx, func() bool { return isDone() || time.Now().After(c.nextRefreshTime) }); err != nil || isDone() {
 			return err
 		}
-		if err := c.probeSource(ctx); errors.Is(err, context.DeadlineExceeded) {
-			// A refresh would wait for the source, and keep the spooled events from a forced promotion.
+		err := c.refreshUnlessSilent(ctx)
+		if errors.Is(err, errSourceSilent) && ctx.Err() == nil {
 			c.nextRefreshTime = time.Now().Add(sourceProbeTimeout)
-		} else if err != nil {
-			return err
-		} else if err := c.refresh(ctx); err != nil {
+			err = c.leases.copySpooledTTLs(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}
 }
 
-func (c *copier) probeSource(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, sourceProbeTimeout)
-	defer cancel()
-	_, err := c.source.readRevision(ctx)
-	return err
+// refreshUnlessSilent returns errSourceSilent instead of waiting for the source, which would keep the spooled events from a forced promotion.
+func (c *copier) refreshUnlessSilent(ctx context.Context) error {
+	ctx = limitSourceCalls(ctx)
+	if _, err := c.source.readRevision(ctx); err != nil {
+		return err
+	}
+	return c.refresh(ctx)
+}
+
+// adoptTargetFormat starts the records that need format version 5, once the target has been upgraded during the session.
+func (c *copier) adoptTargetFormat(ctx context.Context) (err error) {
+	if c.batcher.RequestLimitBytes > 0 {
+		return nil
+	}
+	if c.batcher.RequestLimitBytes, err = c.target.readRequestLimit(ctx); err != nil {
+		return err
+	}
+	if err := c.leases.confirmLeases(ctx, 0); err != nil {
+		return err
+	}
+	return c.recordHistoryID(ctx)
 }
 
 // refresh copies the state that has no events, and reports the lag.
 func (c *copier) refresh(ctx context.Context) error {
+	if err := c.adoptTargetFormat(ctx); err != nil {
+		return err
+	}
 	if err := c.copyAuthIfChanged(ctx); err != nil {
 		return err
 	}

@@ -31,6 +31,7 @@ type feed struct {
 	directory      string
 	maxWatchCount  int
 	responseBudget *responseBudget
+	leases         *spooledLeases
 	// changed is notified when readResponse may have a new result.
 	changed    wait.Signal
 	ctx        context.Context
@@ -43,11 +44,12 @@ type feed struct {
 }
 
 // startFeed returns the feed of the revisions from first on. The caller must call stop.
-func startFeed(ctx context.Context, source *source, first mvcc.Revision, directory string, budgetBytes int64) *feed {
-	f := &feed{source: source, directory: directory, maxWatchCount: int(min(budgetBytes/2/watchBudgetBytes, maxWatchCount)), changed: wait.NewSignal()}
+func startFeed(ctx context.Context, source *source, first mvcc.Revision, directory string, budgetBytes int64, leases *spooledLeases) *feed {
+	f := &feed{source: source, directory: directory, maxWatchCount: int(min(budgetBytes/2/watchBudgetBytes, maxWatchCount)), leases: leases, changed: wait.NewSignal()}
 	f.responseBudget = newResponseBudget(budgetBytes)
 	f.ctx, f.fail = context.WithCancelCause(ctx)
 	f.addIntervalLocked(first, noLastRevision)
+	f.goroutines.Go(func() { leases.readUntilCanceled(f.ctx, source) })
 	if !source.isLevee {
 		f.goroutines.Go(func() { f.fail(f.monitorLag()) })
 	}
@@ -64,7 +66,10 @@ func (f *feed) stop() {
 
 func (f *feed) addIntervalLocked(first, last mvcc.Revision) {
 	interval := &intervalWatch{source: f.source, spool: &spool{directory: f.directory, changed: f.changed}, responseBudget: f.responseBudget, next: first, last: last}
-	interval.writeResponse = interval.spool.writeResponse
+	interval.writeResponse = func(response *pb.WatchResponse) error {
+		f.leases.addResponse(response)
+		return interval.spool.writeResponse(response)
+	}
 	f.intervals = append(f.intervals, interval)
 	f.goroutines.Go(func() {
 		if err := f.source.retry(f.ctx, interval.receiveEvents); err != nil {

@@ -25,7 +25,7 @@ var ErrHistoryCompacted = errors.New("the source has compacted revisions that ha
 type intervalWatch struct {
 	source *source
 	spool  *spool
-	// writeResponse is spool.writeResponse, unless the owner consumes the responses without delay.
+	// writeResponse calls spool.writeResponse, unless the owner consumes the responses without delay.
 	writeResponse func(*pb.WatchResponse) error
 	// responseBudget is set for an etcd source. See etcdWatch.
 	responseBudget *responseBudget

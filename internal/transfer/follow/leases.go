@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -30,11 +31,16 @@ type leaseCopier struct {
 	leases map[mvcc.LeaseID]copiedLease
 	// lastRecheckedID is where selectRecheckedLeases continues.
 	lastRecheckedID mvcc.LeaseID
+	// listedRevision is the target's at the session's last listing, and confirmedRevision that of its last changes.ConfirmLeases.
+	listedRevision, confirmedRevision mvcc.Revision
+	spooled                           *spooledLeases
 }
 
 type copiedLease struct {
 	// removalRevision is zero, or a revision by which the source had removed the lease and its keys.
 	removalRevision mvcc.Revision
+	// existenceRevision precedes that removal.
+	existenceRevision mvcc.Revision
 	// ttlSeconds is the target's, or zero if that is unknown. isTTLCopied means that the source has confirmed it.
 	ttlSeconds  int64
 	isTTLCopied bool
@@ -90,7 +96,7 @@ func (l *leaseCopier) addKey(ctx context.Context, keyValue *mvccpb.KeyValue) (er
 		return nil
 	}
 	if _, exists := l.leases[id]; !exists {
-		err = l.setLease(ctx, id, provisionalTTLSeconds)
+		err = l.setLease(ctx, id, cmp.Or(l.spooled.getTTL(id), provisionalTTLSeconds))
 	}
 	// Any Put can belong to a later grant of the same ID.
 	l.leases[id] = copiedLease{ttlSeconds: l.leases[id].ttlSeconds}
@@ -117,18 +123,53 @@ func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revisi
 			copiedIDs = append(copiedIDs, id)
 		}
 	}
+	confirmedRevision := targetRevision
 	for id, lease := range l.leases {
 		if !lease.isListed && lease.removalRevision == 0 {
-			lease = copiedLease{removalRevision: sourceRevision}
+			lease = copiedLease{removalRevision: sourceRevision, existenceRevision: l.listedRevision}
 		}
 		lease.isListed = false
 		if l.leases[id] = lease; lease.removalRevision != 0 && lease.removalRevision <= targetRevision {
 			if err := l.removeLease(ctx, id); err != nil {
 				return 0, err
 			}
+		} else if lease.removalRevision != 0 {
+			confirmedRevision = min(confirmedRevision, lease.existenceRevision)
 		}
 	}
-	return sourceRevision, l.copyTTLs(ctx, append(uncopiedIDs, l.selectRecheckedLeases(copiedIDs)...))
+	if l.listedRevision = targetRevision; confirmedRevision > l.confirmedRevision {
+		if err := l.confirmLeases(ctx, confirmedRevision); err != nil {
+			return 0, err
+		}
+	}
+	if err := l.copyTTLs(ctx, append(uncopiedIDs, l.selectRecheckedLeases(copiedIDs)...)); err != nil {
+		return 0, err
+	}
+	l.spooled.removeThrough(targetRevision)
+	return sourceRevision, nil
+}
+
+// confirmLeases requires that batcher has removed each lease that the source has revoked up to revision. A target below format version 5 records nothing.
+func (l *leaseCopier) confirmLeases(ctx context.Context, revision mvcc.Revision) error {
+	if l.batcher.RequestLimitBytes == 0 {
+		return nil
+	}
+	l.confirmedRevision = revision
+	return l.batcher.AddChange(ctx, changes.Change{Kind: changes.ConfirmLeases, Revision: revision})
+}
+
+// copySpooledTTLs replaces provisional TTLs without the source.
+func (l *leaseCopier) copySpooledTTLs(ctx context.Context) error {
+	for id, lease := range l.leases {
+		if ttlSeconds := l.spooled.getTTL(id); ttlSeconds != 0 && ttlSeconds != lease.ttlSeconds && !lease.isTTLCopied {
+			lease.ttlSeconds = ttlSeconds
+			l.leases[id] = lease
+			if err := l.batcher.AddChange(ctx, changes.Change{Kind: changes.SetLease, Lease: id, TTLSeconds: ttlSeconds}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // mayBeProvisional reports whether a TTL from the source can be the provisionalTTLSeconds of a standby. Its reader must keep reading it.

@@ -1,15 +1,18 @@
 package follow_test
 
 import (
+	"context"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/tools/exposition"
+	"levee.example/levee/internal/transfer/follow"
 )
 
 // startPausedFollower returns once the target is current. Until resume, the follower spools events and copies none.
@@ -19,9 +22,15 @@ func (p *clusterPair) startPausedFollower() (resume func()) {
 		close(paused)
 		<-resumed
 	})
-	_, stop := startFollowing(p.t, options.Options, p.target)
 	resume = sync.OnceFunc(func() { close(resumed) })
-	p.t.Cleanup(stop)
+	var follower sync.WaitGroup
+	follower.Go(func() {
+		// The test's context ends it, unless the target is promoted first.
+		if _, err := follow.Follow(p.t.Context(), options.Options); err != nil {
+			assert.ErrorIs(p.t, err, context.Canceled)
+		}
+	})
+	p.t.Cleanup(follower.Wait)
 	p.t.Cleanup(resume)
 	select {
 	case <-paused:

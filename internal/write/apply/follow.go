@@ -17,7 +17,7 @@ import (
 // commandFollow holds a changes.Request with a compressed batch.
 const commandFollow commandKind = 10
 
-// tableFollow holds the changes.Status under followStatusKey, each staged changes.KeyList or Put under its index, and each changes.StageAuth under its offset.
+// tableFollow holds the changes.Status under followStatusKey, each staged changes.KeyList or Put under its index, and each changes.StageAuth under its offset, and a revokeQueue.
 const (
 	tableFollow     mvcc.Table = 7
 	followStatusKey            = "status"
@@ -146,6 +146,7 @@ func (a *Applier) deleteStagedKeyLists(writer *mvcc.Writer) {
 // clearFollowStatus makes a restored cluster independent of the source that its backup followed.
 func (a *Applier) clearFollowStatus(writer *mvcc.Writer) {
 	a.deleteStagedKeyLists(writer)
+	_ = a.deleteRevokeQueue(writer, nil) // Commit returns the error of a read.
 	a.followStatus = changes.Status{}
 	writer.DeleteRecord(tableFollow, []byte(followStatusKey))
 }
@@ -181,6 +182,9 @@ func (a *Applier) applyFollow(writer *mvcc.Writer, fields decoder, command *cons
 		result, err = a.applyBatch(writer, request.Batch, command.Position.Add(len(fields.data)-len(request.Batch)))
 	case request.Action == changes.Promote && current.Phase != changes.Loading:
 		a.deleteStagedKeyLists(writer)
+		if err := a.completePossibleRevokes(writer); err != nil {
+			return nil, err
+		}
 		current.Phase = changes.Promoted
 		a.leaseTimers.StartTerm(a.applied.Term)
 		err = RevisionBump{KeepsHistory: true}.ApplyTo(writer, request.ClockRevision)

@@ -24,15 +24,27 @@ func (a *Applier) applyBatch(writer *mvcc.Writer, batch changes.Batch, position 
 	} else if writer.GetFormat() < version.Format5 {
 		next.ReloadBaseRevision = 0
 	}
+	var possibleRevokes []mvcc.LeaseID
+	// The end of a snapshot replaces all leases.
+	isStreaming := a.followStatus.Phase == changes.Streaming
 	err = batch.Visit(func(change changes.Change, valueOffset int) error {
-		if change.IsEvent() {
-			return a.applyEventChange(writer, change, position.Add(valueOffset))
+		if !change.IsEvent() {
+			isStreaming = change.Kind == changes.EndSnapshot || isStreaming && change.Kind != changes.BeginSnapshot
+			return a.applyStateChange(writer, change)
+		} else if isStreaming {
+			if id, err := a.findPossibleRevoke(writer, change); err != nil {
+				return err
+			} else if id != mvcc.NoLease {
+				possibleRevokes = append(possibleRevokes, id)
+			}
 		}
-		return a.applyStateChange(writer, change)
+		return a.applyEventChange(writer, change, position.Add(valueOffset))
 	})
 	writer.EndRevision()
-	a.followStatus = next
-	return nil, err
+	if a.followStatus = next; err != nil {
+		return nil, err
+	}
+	return nil, a.queuePossibleRevokes(writer, possibleRevokes)
 }
 
 func (a *Applier) applyEventChange(writer *mvcc.Writer, change changes.Change, valuePosition raftlog.Position) error {
@@ -103,6 +115,8 @@ func (a *Applier) applyStateChange(writer *mvcc.Writer, change changes.Change) e
 		return writer.SetRevisions(change.Revision, compacted)
 	case changes.SetSourceHistory:
 		return nil // It changes only the status.
+	case changes.ConfirmLeases:
+		return a.confirmLeases(writer, change.Revision)
 	case changes.SetAuth:
 		deleteAuthParts(writer)
 		dump, err := change.DecodeAuth()
