@@ -21,6 +21,7 @@ import (
 
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/server/api"
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/snapshot"
 )
 
@@ -142,21 +143,21 @@ func disableWaitForReady(
 	return openStream(ctx, description, connection, method, append(options, grpc.WaitForReady(false))...)
 }
 
-// waitForLatestWrites makes a linearizable read on the only member of config, unless ctx accepts a stale backup.
-func waitForLatestWrites(ctx context.Context, config clientv3.Config) error {
+// waitForLatestWrites returns the revision of a linearizable read on the only member of config, or zero if ctx accepts a stale backup.
+func waitForLatestWrites(ctx context.Context, config clientv3.Config) (mvcc.Revision, error) {
 	if outgoing, _ := metadata.FromOutgoingContext(ctx); len(outgoing.Get(api.AllowStaleBackupKey)) > 0 {
-		return nil
+		return 0, nil
 	}
 	config.Logger, config.MaxUnaryRetries = zap.NewNop(), 1
 	client, err := clientv3.New(config)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer func() { _ = client.Close() }() // It returns only the cancellation of its own context.
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), catchUpTimeout)
 	defer cancel()
-	_, err = pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte{0}, CountOnly: true})
-	return err
+	response, err := pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte{0}, CountOnly: true})
+	return mvcc.Revision(response.GetHeader().GetRevision()), err
 }
 
 // saveVerifiedBackup replaces the file at path only with a complete, verified and durable backup.
@@ -169,7 +170,7 @@ func saveVerifiedBackup(ctx context.Context, client clientv3.Config, path string
 	defer func() { err = errors.Join(err, os.RemoveAll(temporaryDirectory)) }()
 	unverifiedPath := filepath.Join(temporaryDirectory, "backup")
 	// A Levee member waits for the latest writes itself, and an etcd member does not.
-	catchUpErr := waitForLatestWrites(ctx, client)
+	latestRevision, catchUpErr := waitForLatestWrites(ctx, client)
 	if _, err := etcdsnapshot.SaveWithVersion(ctx, zap.NewNop(), client, unverifiedPath); err != nil {
 		return snapshot.Status{}, err
 	}
@@ -181,6 +182,10 @@ func saveVerifiedBackup(ctx context.Context, client clientv3.Config, path string
 	diskio.DropPageCache(file, 0, 0)
 	diskio.CloseReadOnlyFile(file)
 	status, err := snapshot.GetStatus(ctx, unverifiedPath, reportProgress)
+	// A load balancer can send the download to another member.
+	if catchUpErr == nil && status.Revision < latestRevision {
+		catchUpErr = fmt.Errorf("the snapshot has revision %d, and the cluster had revision %d before", status.Revision, latestRevision)
+	}
 	if err == nil && status.Format == snapshot.FormatEtcd && catchUpErr != nil {
 		err = fmt.Errorf("this member cannot confirm that it has the latest writes; take the snapshot from another, or use --allow-stale: %w", catchUpErr)
 	}

@@ -25,6 +25,8 @@ type simulatedEtcd struct {
 	pb.UnimplementedMaintenanceServer
 	database []byte
 	isCutOff atomic.Bool
+	// readRevision is that of a Range, which a load balancer can send to another member.
+	readRevision atomic.Int64
 	// password is empty while Auth is off.
 	password string
 	// hasInvalidToken means that a call had a token which etcd would write to its log.
@@ -58,7 +60,7 @@ func (s *simulatedEtcd) Range(ctx context.Context, _ *pb.RangeRequest) (*pb.Rang
 	if s.isCutOff.Load() {
 		return nil, rpctypes.ErrGRPCNoLeader
 	}
-	return &pb.RangeResponse{}, s.checkToken(ctx)
+	return &pb.RangeResponse{Header: &pb.ResponseHeader{Revision: s.readRevision.Load()}}, s.checkToken(ctx)
 }
 
 func (s *simulatedEtcd) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
@@ -109,4 +111,13 @@ func TestSnapshotOfACutOffEtcdNeedsAllowStale(t *testing.T) {
 	require.NoError(t, saveSnapshot("--allow-stale"))
 	member.isCutOff.Store(false)
 	require.NoError(t, saveSnapshot())
+}
+
+func TestSnapshotOfAStaleEtcdBehindALoadBalancerNeedsAllowStale(t *testing.T) {
+	t.Parallel()
+	member, path, saveSnapshot := startSimulatedEtcd(t, "")
+	member.readRevision.Store(1000)
+	require.ErrorContains(t, saveSnapshot(), "the cluster had revision 1000")
+	require.NoFileExists(t, path)
+	require.NoError(t, saveSnapshot("--allow-stale"))
 }

@@ -1,0 +1,7 @@
+# Behind a load balancer, a snapshot could come from a stale etcd member
+
+- **Found by** an operator tester, by reading.
+- **Symptom.** `levee snapshot save` could succeed without acknowledged writes.
+- **Cause.** The linearizable read and the download use two connections, which can reach two members.
+- **Fix.** The snapshot must have at least the revision of that read. Leases and users have no revision, so a member that lacks only changes of them still passes.
+- **Test.** `TestSnapshotOfAStaleEtcdBehindALoadBalancerNeedsAllowStale`.
