@@ -69,7 +69,7 @@ func (c *copier) checkAuthUntilCanceled(ctx context.Context) {
 		}
 		if check, err := c.source.readAuthCheck(ctx, 0); err == nil {
 			checkedRevision = check.revision
-			c.backgroundAuthCheck.Store(check)
+			c.backgroundAuthChecks.addCheck(check)
 		}
 	}
 }
@@ -88,8 +88,8 @@ func (c *copier) copyAuthBefore(ctx context.Context, revision mvcc.Revision) (er
 		c.reporter.reportStepf("revision %d waits for the source's users and roles, because a change of them may precede it", revision)
 	})
 	defer timer.Stop()
-	check := c.backgroundAuthCheck.Load()
-	if check == nil || check.revision < revision {
+	check := c.backgroundAuthChecks.findCheck(revision)
+	if check == nil {
 		if check, err = c.source.readAuthCheck(ctx, revision); err != nil {
 			return err
 		}
@@ -110,7 +110,19 @@ func (c *copier) copyAuthIfChanged(ctx context.Context) error {
 		return err
 	}
 	c.reporter.reportStepf("the source's users or roles have changed")
-	return c.readSnapshot(ctx, func(ctx context.Context, file snapshotFile) error { return c.copyAuth(ctx, file.File) })
+	return c.readSnapshot(ctx, func(ctx context.Context, file snapshotFile) error {
+		// No event up to the snapshot needs another download, so the copy catches up however often the users change.
+		c.authCheck = authCheck{revision: file.Revision}
+		return c.copyAuth(ctx, file.File)
+	})
+}
+
+// copyAuthUnlessBehind leaves a change of users to copyAuthBefore while revisions are outstanding, because it may grant access to a value that they remove.
+func (c *copier) copyAuthUnlessBehind(ctx context.Context) error {
+	if c.lastRevision < c.source.knownRevision.getRevision() {
+		return nil
+	}
+	return c.copyAuthIfChanged(ctx)
 }
 
 func (c *copier) copyAuth(ctx context.Context, file *etcdfile.File) error {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -33,10 +32,10 @@ const (
 // copier sends the source's changes to the target during one session. It belongs to one goroutine.
 type copier struct {
 	*migration
-	// authCheck has a status whose users and roles the target has, or nil before the first call of copyAuthBefore.
+	// authCheck has a status whose users and roles the target has, or nil if that is unknown.
 	authCheck authCheck
-	// backgroundAuthCheck is the last result of checkAuthUntilCanceled, which has its own goroutine.
-	backgroundAuthCheck atomic.Pointer[authCheck]
+	// backgroundAuthChecks has the results of checkAuthUntilCanceled, which has its own goroutine.
+	backgroundAuthChecks authCheckQueue
 
 	session   session
 	fence     fence
@@ -298,7 +297,7 @@ func (c *copier) refresh(ctx context.Context) error {
 	if err := c.adoptTargetFormat(ctx); err != nil {
 		return err
 	}
-	if err := c.copyAuthIfChanged(ctx); err != nil {
+	if err := c.copyAuthUnlessBehind(ctx); err != nil {
 		return err
 	}
 	if err := c.copyTenantsIfChanged(ctx); err != nil {
