@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/changes"
 )
 
@@ -17,6 +18,8 @@ import (
 const (
 	// divergedHistoryID is recorded once a command has returned ErrHistoryDiverged. It exceeds the value of every source.
 	divergedHistoryID = math.MaxUint64
+	// discardedHistoryIDBias plus the reload's base revision is recorded by DiscardReload, whose revisions the source never had. It is a divergence too.
+	discardedHistoryIDBias = 1 << 63
 	// etcdIndexOffsetBias keeps the value of an etcd above zero.
 	etcdIndexOffsetBias = 1 << 62
 )
@@ -58,6 +61,8 @@ func (c *copier) findRollbackEvidence() string {
 		return ""
 	case recorded == divergedHistoryID:
 		return "an earlier command has found that it went back"
+	case recorded >= discardedHistoryIDBias:
+		return "the target has discarded a reload"
 	case c.source.isLevee && recorded != c.sourceHistory.lower:
 		return "it may have started from an old copy of its disk"
 	case !c.source.isLevee && recorded > c.sourceHistory.upper:
@@ -88,6 +93,14 @@ func (c *copier) advanceHistoryID(ctx context.Context) error {
 	return c.recordHistoryID(ctx)
 }
 
+// getSourceRevision returns the revision at which the source had the keys of a target with status.
+func getSourceRevision(status changes.Status) mvcc.Revision {
+	if id := status.SourceHistoryID; id >= discardedHistoryIDBias && id != divergedHistoryID {
+		return mvcc.Revision(id - discardedHistoryIDBias)
+	}
+	return status.Revision
+}
+
 // recordDivergence makes later sessions replace the target's keys only after a comparison at the target's revision.
 func (s session) recordDivergence(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), resolutionTimeout, errResolutionTimeout)
@@ -101,7 +114,7 @@ func (s session) recordDivergence(ctx context.Context) error {
 		status, err = s.executeAction(ctx, changes.GetStatus)
 	}
 	// A canceled batch of the session can still take the index.
-	for err == nil && status.SourceHistoryID != divergedHistoryID && status.Phase != changes.Stopping {
+	for err == nil && status.SourceHistoryID < discardedHistoryIDBias && status.Phase != changes.Stopping {
 		historyID := uint64(divergedHistoryID)
 		batch := changes.Batch(nil).Append(changes.Change{Kind: changes.SetSourceHistory, Version: int64(historyID)})
 		status, err = s.executeRequest(ctx, changes.Request{Header: changes.Header{Action: changes.AppendBatch, BatchIndex: status.BatchCount}, Batch: batch})

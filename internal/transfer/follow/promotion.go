@@ -51,9 +51,9 @@ func ForcePromotion(ctx context.Context, cluster Cluster, output io.Writer) (las
 		target.reporter.reportStepf("a cutover had fenced the source at revision %d, and the target has every write up to the fence; this command cannot check what the source accepted later: "+
 			"any change of etcd's users or roles is lost, and so is any write after its alarm was disarmed", status.Revision)
 	case previous.Phase != changes.Promoted:
-		target.reporter.reportStepf("any write that the source has acknowledged after revision %d is lost", status.Revision)
+		target.reporter.reportStepf("any write that the source has acknowledged after revision %d is lost", getSourceRevision(status))
 	}
-	return status.Revision, nil
+	return getSourceRevision(status), nil
 }
 
 // checkPromotedUnfenced returns an error if a promoted cluster has become the source of a later cutover.

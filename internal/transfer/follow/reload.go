@@ -171,11 +171,21 @@ func (m *migration) removeKeptSnapshot() error {
 	return nil
 }
 
+// reportOtherKeptSnapshots uses none of them, because one may belong to another target, and to another history.
+func (m *migration) reportOtherKeptSnapshots() {
+	names, _ := fs.Glob(os.DirFS(m.workDirectory), "levee-migrate-*-snapshot") // Only a malformed pattern is an error.
+	for _, name := range names {
+		m.reporter.reportStepf("%s is the snapshot of a reload of another cluster ID; if that was the target's before --force-new-cluster, rename it to %s, and run this command again",
+			filepath.Join(m.workDirectory, name), m.getReloadPath())
+	}
+}
+
 // finishReload completes an interrupted reload from its kept snapshot, without the source. It returns the target's new status.
 func (m *migration) finishReload(ctx context.Context, previous changes.Status) (changes.Status, error) {
 	if previous.Phase != changes.Loading {
 		return previous, m.removeKeptSnapshot()
 	} else if _, err := os.Stat(m.getReloadPath()); errors.Is(err, fs.ErrNotExist) {
+		m.reportOtherKeptSnapshots()
 		return previous, nil
 	}
 	status, err := m.replaceSession(ctx, previous, previous.SourceClusterID)

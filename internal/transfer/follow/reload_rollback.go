@@ -85,6 +85,10 @@ func (c *copier) restoreReloadBase(ctx context.Context) error {
 	if err == nil {
 		err = c.batcher.EndRevision(ctx)
 	}
+	if err == nil {
+		historyID := discardedHistoryIDBias + uint64(c.status.ReloadBaseRevision)
+		err = c.batcher.AddChange(ctx, changes.Change{Kind: changes.SetSourceHistory, Version: int64(historyID)})
+	}
 	for _, kind := range []changes.Kind{changes.BeginSnapshot, changes.EndSnapshot} {
 		if err == nil {
 			// Only a compaction at a later revision frees the quota of tombstones.

@@ -316,6 +316,10 @@ func TestStandbyIsPromotedAfterLosingItsSourceAndItsWorkDirectoryInAReload(t *te
 	revision, err := follow.DiscardReload(t.Context(), p.options.Target, t.Output())
 	require.NoError(t, err)
 	require.EqualValues(t, base, revision)
+	// A command that is killed before its promotion is repeated too.
+	revision, err = follow.DiscardReload(t.Context(), p.options.Target, t.Output())
+	require.NoError(t, err)
+	require.EqualValues(t, base, revision)
 	actual, err := p.targetClient.Get(t.Context(), "", clientv3.WithPrefix())
 	require.NoError(t, err)
 	require.Len(t, actual.Kvs, len(expected.Kvs))
