@@ -18,6 +18,7 @@ import (
 
 	"levee.example/levee/internal/server/member/config"
 	"levee.example/levee/internal/tenant"
+	"levee.example/levee/internal/transfer/follow"
 )
 
 const tenantCallTimeout = 15 * time.Second
@@ -124,6 +125,11 @@ func callTenantMethod(ctx context.Context, connection *connectionFlags, methodNa
 	cluster, err := connection.resolveCluster()
 	if err != nil {
 		return nil, err
+	}
+	if len(cluster.Endpoints) > 1 {
+		if endpoint := follow.FindServingEndpoint(ctx, cluster); endpoint != "" {
+			cluster.Endpoints = []string{endpoint}
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, tenantCallTimeout)
 	defer cancel()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -19,7 +20,8 @@ import (
 // transient failure, until its context ends. It is safe for concurrent use.
 type Reader struct{ source *source }
 
-// OpenReader connects to cluster, and prints retries and progress to output. The caller must call Close.
+// OpenReader connects to cluster, and prints retries and progress to output. It uses a standby only if no cluster that serves answers.
+// The caller must call Close.
 func OpenReader(ctx context.Context, cluster Cluster, output io.Writer) (*Reader, error) {
 	connection, err := openConnection(string(changes.ArchivedRole), cluster, &reporter{output: output})
 	if err != nil {
@@ -29,6 +31,13 @@ func OpenReader(ctx context.Context, cluster Cluster, output io.Writer) (*Reader
 	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
 	source, err := identifySource(ctx, connection)
+	if err == nil && source.wasFollowing.Load() {
+		if index := slices.Index(cluster.Endpoints, FindServingEndpoint(ctx, cluster)); index >= 0 {
+			connection.clusterID.Store(0)
+			connection.memberIndex.Store(uint64(index))
+			source, err = identifySource(ctx, connection)
+		}
+	}
 	if err == nil && !source.isLevee {
 		err = errors.New("--endpoints must name a Levee cluster of release 0.4.0 or later")
 	}
