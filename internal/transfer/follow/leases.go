@@ -46,6 +46,8 @@ type copiedLease struct {
 	isTTLCopied bool
 	// isListed is used only during copyLeases and replaceLeases.
 	isListed bool
+	// isAbsent means that a listing has found the lease, and the target may lack it, because its TTL was not read.
+	isAbsent bool
 }
 
 func (l *leaseCopier) loadTargetLeases(ctx context.Context, target *connection) error {
@@ -95,7 +97,7 @@ func (l *leaseCopier) addKey(ctx context.Context, keyValue *mvccpb.KeyValue) (er
 	if id == mvcc.NoLease {
 		return nil
 	}
-	if _, exists := l.leases[id]; !exists {
+	if lease, exists := l.leases[id]; !exists || lease.isAbsent {
 		err = l.setLease(ctx, id, cmp.Or(l.spooled.getTTL(id), provisionalTTLSeconds))
 	}
 	// Any Put can belong to a later grant of the same ID.
@@ -115,8 +117,8 @@ func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revisi
 	var copiedIDs, uncopiedIDs []mvcc.LeaseID
 	for _, status := range listed {
 		id := mvcc.LeaseID(status.ID)
-		lease := l.leases[id]
-		lease.removalRevision, lease.isListed = 0, true
+		lease, exists := l.leases[id]
+		lease.removalRevision, lease.isListed, lease.isAbsent = 0, true, lease.isAbsent || !exists
 		if l.leases[id] = lease; !lease.isTTLCopied || l.source.mayBeProvisional(lease.ttlSeconds) {
 			uncopiedIDs = append(uncopiedIDs, id)
 		} else {
@@ -126,7 +128,7 @@ func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revisi
 	confirmedRevision := targetRevision
 	for id, lease := range l.leases {
 		if !lease.isListed && lease.removalRevision == 0 {
-			lease = copiedLease{removalRevision: sourceRevision, existenceRevision: l.listedRevision}
+			lease = copiedLease{removalRevision: sourceRevision, existenceRevision: l.listedRevision, isAbsent: lease.isAbsent}
 		}
 		lease.isListed = false
 		if l.leases[id] = lease; lease.removalRevision != 0 && lease.removalRevision <= targetRevision {
