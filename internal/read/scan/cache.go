@@ -42,6 +42,8 @@ type cache struct {
 	// usedBytes is the size of the blocks in slots, and of those being filled.
 	usedBytes                         int64
 	queuedLoadCount, runningLoadCount int
+	loadQueues                        loadQueues
+	runningSlots                      map[*slot]struct{}
 	// startedLoadCount is the logical clock of the deadlines.
 	startedLoadCount int64
 	loadTurns        loadTurns
@@ -93,6 +95,7 @@ func newCache(scanner *Scanner, blockSizeBytes, pageSizeBytes int) *cache {
 	c := &cache{
 		scanner: scanner, blockSizeBytes: blockSizeBytes, pageSizeBytes: pageSizeBytes,
 		cursors: map[*cursor]struct{}{}, hints: map[hintID]*hint{}, loadTurns: newLoadTurns(), throttledCounts: map[int64]int{},
+		loadQueues: loadQueues{}, runningSlots: map[*slot]struct{}{},
 	}
 	c.deadlineTimer = time.AfterFunc(math.MaxInt64, c.startLoads)
 	c.builders.New = func() any { return &blockBuilder{previousIndexes: map[mvcc.Sequence]int{}} }
@@ -157,7 +160,7 @@ func (c *cache) requestSlotLocked(key []byte, requester *cursor) (*slot, error) 
 	case target.load == nil:
 		c.queueLoadLocked(target, requester)
 	case !slices.Contains(target.load.requesters, requester):
-		target.load.requesters = append(target.load.requesters, requester)
+		c.addRequesterLocked(target, requester)
 	default:
 		return target, nil
 	}

@@ -52,6 +52,8 @@ type cursor struct {
 	slotStart []byte
 	// sharerCount lists, at least one, requested the last load that the cursor did.
 	sharerCount int
+	// queuedSlots have the queued loads of which the cursor is a requester.
+	queuedSlots []*slot
 }
 
 // A hintID identifies a paginated list. It omits the next key, because clients
@@ -188,5 +190,8 @@ func (c *cursor) closeSource(isComplete bool) {
 		}
 		added.isUncertain = added.isRemote && (!added.isLong || c.hasLargePages)
 		c.cache.hints[hintID{c.point, string(c.rangeEnd)}] = added
+		// The queued loads read ahead for the next page.
+		return
 	}
+	c.cache.cancelRequestsLocked(c)
 }

@@ -105,6 +105,8 @@ func requireIdleCache(t *testing.T, idle *cache) {
 	require.Empty(t, idle.throttledCounts)
 	require.Zero(t, idle.queuedLoadCount)
 	require.Zero(t, idle.runningLoadCount)
+	require.Empty(t, idle.loadQueues)
+	require.Empty(t, idle.runningSlots)
 	var usedBytes, largestBytes int64
 	for index, cached := range idle.slots {
 		require.Nil(t, cached.load)

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"bytes"
+	"container/list"
 	"context"
 	"errors"
 	"slices"
@@ -25,7 +26,11 @@ type load struct {
 	// At countTime, peerCount long lists of the first requester's generation had the slot ahead of them, requesters included.
 	peerCount int
 	countTime time.Time
-	isStarted bool
+	// queueEntries is empty unless the load is queued.
+	queueEntries map[loadQueueID]*list.Element
+	// hasYielded means that a load of long lists has started while this was the next one of the short lists.
+	hasYielded bool
+	isStarted  bool
 	// waiterCount references to block are taken for the cursors that wait on done.
 	waiterCount int
 	// block or err is set when done is closed, unless the slot was absorbed.
@@ -61,14 +66,20 @@ func (c *cache) runLoad(ctx context.Context, target *slot, class admission.Class
 		target.block = loaded
 		loaded.referenceCount.Add(int32(finished.waiterCount))
 	}
+	c.removeLoadLocked(target)
+	delete(c.runningSlots, target)
+	c.runningLoadCount--
+	c.startLoadsLocked()
+}
+
+// removeLoadLocked wakes the waiters of target's load, and removes target if it has no block.
+func (c *cache) removeLoadLocked(target *slot) {
+	close(target.load.done)
 	target.load = nil
 	if target.block == nil {
 		_, nextIndex := c.findSlotLocked(target.keyRange.Start)
 		c.slots = slices.Delete(c.slots, nextIndex-1, nextIndex)
 	}
-	close(finished.done)
-	c.runningLoadCount--
-	c.startLoadsLocked()
 }
 
 // loadBlock returns a block with one reference, which is already counted in usedBytes.
@@ -146,7 +157,7 @@ func (c *cache) publishPlan(target *slot, planned *block) int64 {
 	requesters := slices.Clone(target.load.requesters)
 	for _, absorbed := range c.slots[firstIndex:endIndex] {
 		requesters = append(requesters, absorbed.load.requesters...)
-		c.queuedLoadCount--
+		c.dequeueLoadLocked(absorbed)
 		close(absorbed.load.done)
 	}
 	c.slots = slices.Delete(c.slots, firstIndex, endIndex)

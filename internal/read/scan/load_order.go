@@ -10,14 +10,17 @@ import (
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/resource/fairqueue"
+	"levee.example/levee/internal/storage/mvcc"
 )
 
 // Loads start in the order of their deadlines, which followers postpone. A load starts before its
 // deadline only if that delays no list as old as its own, so waiting for followers idles no resource.
 // The tenants of one priority exchange their positions in that order by loadTurns.
 const (
-	// recountInterval is how long the follower count of a load stays valid.
+	// recountInterval is how long the follower count of a load stays valid, at least.
 	recountInterval = 50 * time.Millisecond
+	// Recounts visit at most maxRecountVisitCount cursors and hints for one choice of a load, and on average in one recountInterval.
+	maxRecountVisitCount = 1 << 16
 	// maxLoadDelay guarantees every list a minimum rate.
 	maxLoadDelay = 5 * time.Second
 	// minRunningLoadCount loads keep a limiting disk or CPU busy. More early ones would queue ahead of those that are due.
@@ -25,15 +28,6 @@ const (
 	// loadsPerPriority later loads may overtake one whose priority is one step lower.
 	loadsPerPriority = 1024
 )
-
-// queueLoadLocked gives target a load whose first requester is requester.
-func (c *cache) queueLoadLocked(target *slot, requester *cursor) {
-	target.load = &load{requesters: []*cursor{requester}, requestTime: time.Now(), requestIndex: c.startedLoadCount, done: make(chan struct{})}
-	if requester.position.isLong {
-		c.countPeersLocked(target, target.load.requestTime)
-	}
-	c.queuedLoadCount++
-}
 
 func (c *cache) countPeersLocked(target *slot, now time.Time) {
 	target.load.peerCount, target.load.countTime = c.countListsLocked(target, target.load.getGeneration()), now
@@ -96,7 +90,7 @@ func (c *cache) startLoadsLocked() {
 	// After the cache is closed, every load starts and fails at once.
 	isClosed := c.loadContext.Err() != nil
 	for c.queuedLoadCount > 0 && (isClosed || c.runningLoadCount < c.scanner.scheduler.GetWorkerCount()) {
-		candidates := c.findLoadCandidatesLocked()
+		candidates, shortCandidates := c.findLoadCandidatesLocked()
 		if len(candidates) == 0 {
 			return
 		}
@@ -105,15 +99,18 @@ func (c *cache) startLoadsLocked() {
 			c.deadlineTimer.Reset(recountInterval)
 			return
 		}
+		earliest = shortCandidates.preferShortLoad(earliest, func(tenant fairqueue.Tenant) bool { return tenant.Priority > earliest.tenant.Priority })
 		chosen := c.loadTurns.takeTurn(candidates, earliest)
 		if candidates.hasOtherPriorityBefore(chosen) {
 			// After this exchange, as many loads as before precede that of the other priority.
 			earliest.postponeLoad(chosen.deadline - earliest.deadline)
 		}
+		chosen = shortCandidates.preferShortLoad(chosen, func(tenant fairqueue.Tenant) bool { return tenant == chosen.tenant })
 		chosen.exchange.exchangePositions()
 		target := chosen.target
 		target.load.isStarted, c.wasLastLoadShort = true, target.load.hasShortRequester()
-		c.queuedLoadCount--
+		c.dequeueLoadLocked(target)
+		c.runningSlots[target] = struct{}{}
 		c.runningLoadCount++
 		c.startedLoadCount++
 		requester := target.load.findTopRequester()
@@ -151,38 +148,67 @@ func (c *cache) hasSpareCapacity() bool {
 	return len(c.throttledCounts) == 0 && c.canLoadMoreLocked()
 }
 
-// findLoadCandidatesLocked skips the slots that a running load may absorb.
-func (c *cache) findLoadCandidatesLocked() (candidates loadCandidates) {
-	followsUnplannedLoad, hasShortLoad, now := false, false, time.Now()
-	exchanges := map[fairqueue.Priority]rankExchange{}
-	for _, candidate := range c.slots {
-		if !candidate.isAbsorbable() {
-			followsUnplannedLoad = !candidate.isPlanned
+// recountFollowersLocked updates the follower counts of the examined loads, within maxRecountVisitCount.
+func (c *cache) recountFollowersLocked(now time.Time) {
+	positionCount := max(len(c.cursors)+len(c.hints), 1)
+	maxRecountCount := max(maxRecountVisitCount/positionCount, 1)
+	interval := max(recountInterval, recountInterval*time.Duration(c.loadQueues.countExaminedSlots())/time.Duration(maxRecountCount))
+	recountCount := 0
+	for target := range c.loadQueues.visitExaminedSlots {
+		if pending := target.load; pending.getGroup().FollowerCount > 0 && now.Sub(pending.countTime) >= interval && now.Sub(pending.requestTime) < maxLoadDelay {
+			c.countPeersLocked(target, now)
+			if recountCount++; recountCount == maxRecountCount {
+				return
+			}
 		}
-		pending := candidate.load
-		if pending == nil || pending.isStarted || followsUnplannedLoad {
+	}
+}
+
+// findAbsorbableRangesLocked returns the key ranges of the slots that running loads may absorb, up to maxExaminedLoadCount slots for each.
+func (c *cache) findAbsorbableRangesLocked() (ranges []mvcc.KeyRange) {
+	for running := range c.runningSlots {
+		if running.isPlanned {
 			continue
 		}
-		if pending.getGroup().FollowerCount > 0 && now.Sub(pending.countTime) >= recountInterval {
-			c.countPeersLocked(candidate, now)
+		keyRange := mvcc.KeyRange{Start: running.keyRange.Start, End: running.load.requesters[0].rangeEnd}
+		if _, nextIndex := c.findSlotLocked(keyRange.Start); nextIndex+maxExaminedLoadCount < len(c.slots) {
+			if limitKey := c.slots[nextIndex+maxExaminedLoadCount].keyRange.Start; keyRange.Contains(limitKey) {
+				keyRange.End = limitKey
+			}
 		}
+		keyRange.End, _, _ = c.findFreeRangeLocked(keyRange)
+		ranges = append(ranges, keyRange)
+	}
+	return ranges
+}
+
+// findLoadCandidatesLocked skips the slots that a running load may absorb. shortCandidates considers only the loads of short lists.
+func (c *cache) findLoadCandidatesLocked() (candidates, shortCandidates loadCandidates) {
+	now, absorbableRanges := time.Now(), c.findAbsorbableRangesLocked()
+	c.recountFollowersLocked(now)
+	exchanges := map[fairqueue.Priority]rankExchange{}
+	for candidate := range c.loadQueues.visitExaminedSlots {
+		if slices.ContainsFunc(absorbableRanges, func(keyRange mvcc.KeyRange) bool { return keyRange.Contains(candidate.keyRange.Start) }) {
+			continue
+		}
+		pending := candidate.load
 		deadline := pending.computeDeadline(now)
 		added := c.newCandidateLocked(candidate, deadline)
 		candidates.addLoad(added)
 		if priority := added.tenant.Priority; pending.hasShortRequester() {
-			hasShortLoad = true
+			shortCandidates.addLoad(added)
 		} else {
 			exchanges[priority] = exchanges[priority].addLoad(candidate, deadline, deadline-pending.computeRankDelay(now)+pending.positionOffset)
 		}
 	}
 	for _, exchange := range exchanges {
-		if hasShortLoad && c.wasLastLoadShort && exchange.displacedPosition < exchange.preferredDeadline && !c.wouldDelayThrottledListLocked(exchange.preferred.load) {
+		if len(shortCandidates) > 0 && c.wasLastLoadShort && exchange.displacedPosition < exchange.preferredDeadline && !c.wouldDelayThrottledListLocked(exchange.preferred.load) {
 			added := c.newCandidateLocked(exchange.preferred, exchange.displacedPosition)
 			added.exchange = exchange
 			candidates.addLoad(added)
 		}
 	}
-	return candidates
+	return candidates, shortCandidates
 }
 
 func (c *cache) newCandidateLocked(target *slot, deadline int64) loadCandidate {

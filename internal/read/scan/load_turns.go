@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -27,19 +28,42 @@ func (c loadCandidate) postponeLoad(loadCount int64) {
 	}
 }
 
+// compareCandidates orders equal deadlines by key, because a load can absorb only those of higher keys.
+func compareCandidates(a, b loadCandidate) int {
+	if a.deadline != b.deadline {
+		return cmp.Compare(a.deadline, b.deadline)
+	}
+	return bytes.Compare(a.target.keyRange.Start, b.target.keyRange.Start)
+}
+
 // loadCandidates has at most one element for each tenant.
 type loadCandidates []loadCandidate
 
 func (c *loadCandidates) addLoad(added loadCandidate) {
 	if index := slices.IndexFunc(*c, func(other loadCandidate) bool { return other.tenant == added.tenant }); index < 0 {
 		*c = append(*c, added)
-	} else if added.deadline < (*c)[index].deadline {
+	} else if compareCandidates(added, (*c)[index]) < 0 {
 		(*c)[index] = added
 	}
 }
 
 func (c loadCandidates) findEarliest() loadCandidate {
-	return slices.MinFunc(c, func(a, b loadCandidate) int { return cmp.Compare(a.deadline, b.deadline) })
+	return slices.MinFunc(c, compareCandidates)
+}
+
+// preferShortLoad returns the candidate that starts instead of next. c has the loads of short lists. The earliest one whose
+// tenant isEligible lets one load of long lists go first, so neither kind waits for the other's whole queue.
+func (c loadCandidates) preferShortLoad(next loadCandidate, isEligible func(fairqueue.Tenant) bool) loadCandidate {
+	eligible := slices.DeleteFunc(slices.Clone(c), func(short loadCandidate) bool { return !isEligible(short.tenant) })
+	if len(eligible) == 0 || next.target.load.hasShortRequester() {
+		return next
+	}
+	short := eligible.findEarliest()
+	if short.target.load.hasYielded {
+		return short
+	}
+	short.target.load.hasYielded = true
+	return next
 }
 
 func (c loadCandidates) hasOtherPriorityBefore(candidate loadCandidate) bool {
@@ -68,7 +92,7 @@ func (t loadTurns) getStartTime(tenant fairqueue.Tenant) float64 {
 // for a higher weight. If it overtakes a load of another priority, the caller must give its deadline to earliest.
 func (t loadTurns) takeTurn(candidates loadCandidates, earliest loadCandidate) loadCandidate {
 	chosen, priority := earliest, earliest.tenant.Priority
-	slices.SortFunc(candidates, func(a, b loadCandidate) int { return cmp.Compare(a.deadline, b.deadline) })
+	slices.SortFunc(candidates, compareCandidates)
 	for _, candidate := range candidates {
 		if candidate.tenant.Priority != priority {
 			continue

@@ -16,7 +16,7 @@ type rankExchange struct {
 }
 
 func (e rankExchange) addLoad(added *slot, deadline, position int64) rankExchange {
-	if e.preferred == nil || deadline < e.preferredDeadline {
+	if e.preferred == nil || compareCandidates(loadCandidate{target: added, deadline: deadline}, loadCandidate{target: e.preferred, deadline: e.preferredDeadline}) < 0 {
 		e.preferred, e.preferredDeadline, e.preferredPosition = added, deadline, position
 	}
 	if e.displaced == nil || position < e.displacedPosition {
