@@ -33,6 +33,8 @@ type commandKind int
 const (
 	commandCreate commandKind = iota
 	commandRefuse
+	commandCreateRefused
+	commandCancelRefused
 	commandCancel
 	commandProgress
 )
@@ -43,7 +45,7 @@ type command struct {
 	kind     commandKind
 	watcher  *watcher
 	keyRange mvcc.KeyRange
-	// firstRevision is the result of skipUnchangedHistory.
+	// firstRevision is the result of skipUnchangedHistory, or the start revision in a commandCreateRefused.
 	firstRevision mvcc.Revision
 	// refusalReason, in a commandCreate, cancels the watcher as soon as it is created.
 	refusalReason string
@@ -146,7 +148,7 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 	// Clients retry a failed stream by themselves, but that would restart its other watches.
 	// A watcher larger than the pool is refused at once, and a retry cannot succeed.
 	if errors.Is(err, budget.ErrExhausted) && !s.dropsRefusals && (s.reservedWatcherCount.Load() > 0 || costBytes > s.hub.options.WatcherPool.GetLimitBytes()) {
-		return &command{kind: commandRefuse, refusalReason: rpctypes.ErrTooManyRequests.Error()}, nil
+		return s.newLimitRefusal(request, rpctypes.ErrTooManyRequests.Error()), nil
 	}
 	if err != nil {
 		return nil, err
@@ -160,7 +162,7 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 	// grpc-proxy drops a refusal, so its watch is created and then canceled.
 	if denial != "" && !s.mayDropDenial(isProxy) {
 		reservation.Release()
-		return &command{kind: commandRefuse, refusalReason: denial}, nil
+		return s.newLimitRefusal(request, denial), nil
 	}
 	if isProxy {
 		s.hasProxyWatcher.Store(true)
@@ -207,9 +209,6 @@ func (s *Stream) executeNextCommand() (waitReason, error) {
 	}
 	s.round.commandCount++
 	if response := s.executeCommand(s.takeCommand()); response != nil {
-		if s.stopsAfterRefusal && response.Created && response.Canceled {
-			defer s.End(errWatchRefused)
-		}
 		return waitNone, s.writeResponse(p, response)
 	}
 	p.discard()
@@ -229,13 +228,17 @@ func (s *Stream) takeCommand() *command {
 func (s *Stream) executeCommand(c *command) *pb.WatchResponse {
 	switch c.kind {
 	case commandCreate:
-		if c.watcher.id != automaticWatchID && s.watchers[c.watcher.id] != nil {
+		if s.isDuplicateWatchID(c.watcher.id) {
 			c.release()
 			return s.newRefusal(reasonDuplicateWatchID)
 		}
 		return s.createAuthorizedWatcher(c)
 	case commandRefuse:
 		return s.newRefusal(c.refusalReason)
+	case commandCreateRefused:
+		return s.createRefusedWatch(c)
+	case commandCancelRefused:
+		return &pb.WatchResponse{Header: s.newCurrentHeader(), WatchId: c.watchID, Canceled: true, CancelReason: c.refusalReason}
 	case commandCancel:
 		if w := s.watchers[c.watchID]; w != nil {
 			if s.pendingEviction.Load() != nil {
@@ -260,14 +263,23 @@ func (s *Stream) newRefusal(reason string) *pb.WatchResponse {
 	return &pb.WatchResponse{Header: s.newCurrentHeader(), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason}
 }
 
-func (s *Stream) createWatcher(w *watcher, keyRange mvcc.KeyRange, firstRevision mvcc.Revision) *pb.WatchResponse {
-	if w.id == automaticWatchID {
-		for s.watchers[s.nextWatchID] != nil {
-			s.nextWatchID++
-		}
-		w.id = s.nextWatchID
+func (s *Stream) isDuplicateWatchID(requestedID int64) bool {
+	return requestedID != automaticWatchID && s.watchers[requestedID] != nil
+}
+
+func (s *Stream) assignWatchID(requestedID int64) int64 {
+	if requestedID != automaticWatchID {
+		return requestedID
+	}
+	for s.watchers[s.nextWatchID] != nil {
 		s.nextWatchID++
 	}
+	s.nextWatchID++
+	return s.nextWatchID - 1
+}
+
+func (s *Stream) createWatcher(w *watcher, keyRange mvcc.KeyRange, firstRevision mvcc.Revision) *pb.WatchResponse {
+	w.id = s.assignWatchID(w.id)
 	s.watchers[w.id] = w
 	current, compacted := s.hub.addWatcher(w, keyRange, firstRevision)
 	s.addProgressWatcher(w, current)
@@ -281,7 +293,7 @@ func (s *Stream) createWatcher(w *watcher, keyRange mvcc.KeyRange, firstRevision
 	} else if w.isCompacted {
 		s.delayCancellation(w)
 	}
-	return &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(s.getCreatedRevision(w, current))}, WatchId: w.id, Created: true}
+	return &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(s.getCreatedRevision(w.startRevision, current))}, WatchId: w.id, Created: true}
 }
 
 // getGapEnd returns the end of the revision gap in which w resumes, or zero. Such a client has seen changes that this store lacks.

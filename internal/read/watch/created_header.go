@@ -24,11 +24,11 @@ func (s *Stream) mayBeClientV3() bool {
 	return s.clientKind == ClientV3 || s.clientKind == GRPCClient && s.isGoClient
 }
 
-// getCreatedRevision returns the header revision of the response that creates w. etcd's is the current one, so a library
+// getCreatedRevision returns the header revision of the response that creates a watch. etcd's is the current one, so a library
 // that resumes there skips the whole backlog if the stream ends before the first event, as it can in an eviction.
-func (s *Stream) getCreatedRevision(w *watcher, current mvcc.Revision) mvcc.Revision {
-	if s.resumesAtCreatedHeader && w.startRevision != 0 {
-		return w.startRevision - 1
+func (s *Stream) getCreatedRevision(startRevision, current mvcc.Revision) mvcc.Revision {
+	if s.resumesAtCreatedHeader && startRevision != 0 {
+		return startRevision - 1
 	}
 	return current
 }

@@ -76,22 +76,44 @@ func TestWatchOfPythonAboveTheLimitEndsItsStream(t *testing.T) {
 	require.Zero(t, limit.watcherCount.Load())
 }
 
-// npm's etcd3 sends no create request after a refusal, until it has a new stream. There, it resumes each watch after its last response.
-func TestRefusalEndsAStreamOfNodeAfterItsProgress(t *testing.T) {
+// npm's etcd3 sends no create request on a stream after a response with both created and canceled.
+func TestWatchOfNodeAboveTheLimitIsCreatedAndThenCanceled(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{})
+	s := f.openStreamWithUserAgent("grpc-node-js/1.14.0")
+	limit := new(singleWatcherLimit)
+	s.server.SetWatcherLimit(limit)
+	running := s.createWatch(&pb.WatchCreateRequest{Key: []byte("a")})
+	f.putKeys("other/", 3, 1)
+	header := newTestHeader(f.getRevision())
+
+	s.sendCreate(&pb.WatchCreateRequest{Key: []byte("b"), StartRevision: 2})
+	s.sendCreate(&pb.WatchCreateRequest{Key: []byte("b"), WatchId: 7})
+	s.requireNext(&pb.WatchResponse{Header: newTestHeader(1), WatchId: running.WatchId + 1, Created: true})
+	s.requireNext(&pb.WatchResponse{Header: header, WatchId: running.WatchId + 1, Canceled: true, CancelReason: errTooManyWatchers.Error()})
+	s.requireNext(&pb.WatchResponse{Header: header, WatchId: 7, Created: true})
+	s.requireNext(&pb.WatchResponse{Header: header, WatchId: 7, Canceled: true, CancelReason: errTooManyWatchers.Error()})
+
+	// etcd has this refusal too.
+	s.sendCreate(&pb.WatchCreateRequest{Key: []byte("b"), RangeEnd: []byte("a")})
+	s.requireNext(&pb.WatchResponse{Header: header, WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reasonEmptyRange})
+	require.EqualValues(t, 1, limit.watcherCount.Load())
+	limit.RemoveWatcher()
+	require.False(t, s.createWatch(&pb.WatchCreateRequest{Key: []byte("b")}).Canceled)
+}
+
+// npm's etcd3 resumes each watch after its last response.
+func TestStreamOfNodeEndsAfterItsProgress(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Options{MonitorInterval: time.Minute})
 	s := f.openStreamWithUserAgent("grpc-node-js/1.14.0")
-	s.server.SetWatcherLimit(new(singleWatcherLimit))
-	request := &pb.WatchCreateRequest{Key: []byte("a")}
-	idle := s.createWatch(request)
+	idle := s.createWatch(&pb.WatchCreateRequest{Key: []byte("a")})
 	f.putKeys("other/", 3, 1)
 	f.Compact(mvcc.Revision(f.getRevision()))
 	f.waitForPublication()
 
-	s.sendCreate(request)
-	header := newTestHeader(f.getRevision())
-	s.requireNext(&pb.WatchResponse{Header: header, WatchId: noWatchID, Created: true, Canceled: true, CancelReason: errTooManyWatchers.Error()})
-	s.requireNext(&pb.WatchResponse{Header: header, WatchId: idle.WatchId})
+	s.server.End(ErrAborted)
+	s.requireNext(&pb.WatchResponse{Header: newTestHeader(f.getRevision()), WatchId: idle.WatchId})
 	_, err := s.receive()
 	require.ErrorIs(t, err, ErrAborted)
 }
