@@ -369,11 +369,7 @@ func TestLaggingMemberDeclaresNoVoterLostForACallerThatAnotherVoterRefuses(t *te
 			current.WaitUntilReady()
 			lost.Stop()
 			current.Stop()
-			// Without their witnesses, the survivors elect no leader.
-			for _, member := range []*membertest.Member{current, lagging} {
-				require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(member.DataDirectory), "witness")))
-				member.Start()
-			}
+			startUnverified(t, current, lagging)
 			declareLost := func(member *membertest.Member, caller *http.Request) (statusCode int, body string) {
 				require.Eventually(t, func() bool {
 					statusCode, body = sendHTTPRequest(c.ctx, member, "DELETE "+api.LostMembersPath+"?member="+lost.Name, "", caller.Header)

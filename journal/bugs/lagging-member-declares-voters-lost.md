@@ -6,10 +6,10 @@
 
 **Cause.** The call needs no leader, so only the called member authorized it, with its own users and roles. The same held for a deleted administrator.
 
-**Fix.** Each member's description has the auth revision that it enforces. Before a declaration, the member asks the remaining voters, and refuses if an undamaged one has a newer state with Auth enabled.
-A majority must answer, and so one of them has every acknowledged change.
+**Fix.** Before a declaration, the member asks the remaining voters, and refuses if an undamaged one has newer users. A majority must answer, and so one of them has every acknowledged change.
+Comparing auth revisions for that [was wrong](obsolete-auth-change-decides-declaration.md).
 
-**Cost.** The operator may need another endpoint, which the error names; the command tries all that it is given. A declaration waits 7 s for a voter that does not answer or has no complete state.
-A voter of an earlier release reports no revision, and one that still replays its log after those 7 s may report an old one. The lagging member still serves a stale backup of its older data.
+**Cost.** The operator may need another endpoint, which the error names; the command tries all that it is given. A declaration waits 7 s for a voter that does not answer.
+The lagging member still serves a stale backup of its older data.
 
 **Test.** `TestLaggingMemberDeclaresNoVoterLostForACallerThatAnotherVoterRefuses` in `auth`.

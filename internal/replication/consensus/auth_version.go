@@ -8,74 +8,96 @@ import (
 	"strings"
 
 	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/replication/consensus/protocol"
 )
 
-// AuthVersion orders the states of users and roles with which members authorize a call without a leader.
-type AuthVersion struct {
-	Revision  uint64
-	IsEnabled bool
-	// IsComplete is false while the member starts or replays its log, and if it has no data.
-	IsComplete bool
+// LogPosition describes the log of a member.
+type LogPosition = protocol.LogPosition
+
+// AuthVersion identifies the users that a member's log leads to.
+type AuthVersion = protocol.AuthVersion
+
+// GetLogPosition returns zero until the member has joined a cluster.
+func (n *Node) GetLogPosition() (position LogPosition) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.core != nil {
+		position = n.core.GetLogPosition()
+	}
+	return position
 }
 
-// PublishAuthVersion sets the source of protocol.Description.AuthRevision. getVersion is called without a lock of the Node.
+// PublishAuthVersion sets the source of protocol.Description.Auth. getVersion must not block, and is called without a lock of the Node.
 func (n *Node) PublishAuthVersion(getVersion func() AuthVersion) { n.getAuthVersion.Store(&getVersion) }
 
-func (n *Node) readAuthVersion() (version AuthVersion) {
+func (n *Node) readAuthVersion() AuthVersion {
 	if getVersion := n.getAuthVersion.Load(); getVersion != nil {
-		version = (*getVersion)()
+		return (*getVersion)()
 	}
-	return version
+	return AuthVersion{LastEntry: n.GetLogPosition().LastEntry, IsIncomplete: true}
 }
 
-// isBelowEnabled reports whether Auth was enabled with revision after v. Enabling it keeps the revision, and disabling it raises that.
-func (v AuthVersion) isBelowEnabled(revision uint64) bool {
-	return revision > v.Revision || revision == v.Revision && revision != 0 && !v.IsEnabled
-}
-
-// checkAuthIsCurrent fails if another voter that would remain after the declaration of lostIDs enforces newer users and roles than this member.
-// It also fails unless a majority has answered, without which no declaration succeeds. It waits for complete states only until Options.RequestTimeout.
-func (n *Node) checkAuthIsCurrent(ctx context.Context, lostIDs []NodeID) error {
-	current, ownVersion := n.view.Load(), n.readAuthVersion()
+// CheckAuthIsCurrent fails unless a caller that ownVersion allows is also allowed by the newest log of the voters that remain without lostIDs.
+// That log wins the election of DeclareLost, and has every committed change of Auth.
+func (n *Node) CheckAuthIsCurrent(ctx context.Context, lostIDs []NodeID, ownVersion AuthVersion) error {
+	current := n.view.Load()
 	voterIDs := current.known.GetVoterIDs()
-	pendingIDs := slices.DeleteFunc(slices.Clone(voterIDs), func(id NodeID) bool { return id == current.id || slices.Contains(lostIDs, id) })
-	remainingCount, silentIDs := len(pendingIDs)+1, slices.Clone(pendingIDs)
-	if !membership.IsMajority(remainingCount, len(voterIDs)) {
+	otherIDs := slices.DeleteFunc(slices.Clone(voterIDs), func(id NodeID) bool { return id == current.id || slices.Contains(lostIDs, id) })
+	if !membership.IsMajority(len(otherIDs)+1, len(voterIDs)) {
 		return nil // protocol.Core.DeclareLost refuses it.
 	}
+	descriptions, err := n.queryAuthVersions(ctx, current, otherIDs, ownVersion)
+	if err != nil {
+		return err
+	}
+	newestID, newest, undamagedCount := current.id, ownVersion, 1
+	var silentNames []string
+	for _, id := range otherIDs {
+		if description, hasAnswered := descriptions[id]; !hasAnswered {
+			silentNames = append(silentNames, current.known.DescribeMember(id))
+		} else if !description.IsDamaged {
+			undamagedCount++
+			if description.Auth.Supersedes(newest) {
+				newestID, newest = id, description.Auth
+			}
+		}
+	}
+	switch name := current.known.DescribeMember(newestID); {
+	case len(silentNames) > 0 && !membership.IsMajority(undamagedCount, len(voterIDs)):
+		return fmt.Errorf("nothing was changed, because a majority must run, and %s did not answer", strings.Join(silentNames, ", "))
+	case newest.IsIncomplete:
+		return fmt.Errorf("nothing was changed, because member %s has a newer log than this one, and has not yet reported its users and roles; repeat the command", name)
+	case newest.RootDigest != "" && newest.RootDigest != ownVersion.RootDigest:
+		return fmt.Errorf("member %s has newer users and roles than this one; use its endpoint", name)
+	}
+	return nil
+}
+
+// queryAuthVersions waits at most Options.RequestTimeout for the answers of ids, and for a complete version from each that can supersede ownVersion.
+func (n *Node) queryAuthVersions(ctx context.Context, current *view, ids []NodeID, ownVersion AuthVersion) (map[NodeID]protocol.Description, error) {
 	ctx, cancel := context.WithTimeout(ctx, n.options.RequestTimeout)
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)()
 	answers, startQueries := n.newPeerQueries(ctx, current.id)
 	// The lock orders the new workers before the shutdown's wait for them.
 	if !n.lockCore() {
-		return errors.New("this member has not joined a cluster, or is stopping")
+		return nil, errors.New("this member has not joined a cluster, or is stopping")
 	}
-	startQueries(slices.DeleteFunc(slices.Clone(current.known.Members), func(member Member) bool { return !slices.Contains(pendingIDs, member.ID) })...)
+	startQueries(slices.DeleteFunc(slices.Clone(current.known.Members), func(member Member) bool { return !slices.Contains(ids, member.ID) })...)
 	n.unlock()
-	for len(pendingIDs) > 0 && ctx.Err() == nil {
+	descriptions := map[NodeID]protocol.Description{}
+	isPending := func(id NodeID) bool {
+		description, hasAnswered := descriptions[id]
+		return !hasAnswered || !description.IsDamaged && description.Auth.IsIncomplete && description.Auth.Supersedes(ownVersion)
+	}
+	for slices.ContainsFunc(ids, isPending) && ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case answer := <-answers:
-			if answer.err != nil || !isSameCluster(current.known, answer.description.Known) {
-				continue
-			}
-			// A damaged voter refuses the declaration.
-			if revision := answer.description.AuthRevision; !answer.description.IsDamaged && ownVersion.isBelowEnabled(revision) {
-				return fmt.Errorf("member %s has newer users and roles than this one (auth revision %d); use its endpoint", current.known.DescribeMember(answer.id), revision)
-			}
-			isSender := func(id NodeID) bool { return id == answer.id }
-			if silentIDs = slices.DeleteFunc(silentIDs, isSender); !answer.description.IsAuthIncomplete {
-				pendingIDs = slices.DeleteFunc(pendingIDs, isSender)
+			if answer.err == nil && isSameCluster(current.known, answer.description.Known) {
+				descriptions[answer.id] = answer.description
 			}
 		}
 	}
-	if membership.IsMajority(remainingCount-len(silentIDs), len(voterIDs)) {
-		return nil
-	}
-	var names []string
-	for _, id := range silentIDs {
-		names = append(names, current.known.DescribeMember(id))
-	}
-	return fmt.Errorf("nothing was changed, because a majority must run, and %s did not answer", strings.Join(names, ", "))
+	return descriptions, nil
 }

@@ -29,7 +29,7 @@ func FindLastUnresolvedRequest(log *raftlog.Log, appliedIndex uint64, isMatch fu
 	return foundIndex
 }
 
-// VisitLoggedRequests visits the requests of the entries of log that follow afterIndex, committed or not. Call it before Start.
+// VisitLoggedRequests visits the requests of the entries of log that follow afterIndex, committed or not. The result is undefined if they are replaced meanwhile.
 func VisitLoggedRequests(log *raftlog.Log, afterIndex uint64, visit func(index uint64, data []byte)) error {
 	for index, lastIndex := afterIndex+1, log.GetLastIndex(); index <= lastIndex; {
 		entries, err := log.ReadEntries(index, lastIndex+1, unresolvedReadBytes)

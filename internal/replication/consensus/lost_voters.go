@@ -12,9 +12,6 @@ import (
 // those members are removed. It needs no leader. protocol.Core.DeclareLost states the risk.
 // The winner of that election removes them before it serves, even if this call has failed or ctx has ended.
 func (n *Node) DeclareLost(ctx context.Context, lostIDs []NodeID) error {
-	if err := n.checkAuthIsCurrent(ctx, lostIDs); err != nil {
-		return err
-	}
 	if err := n.startDeclaration(ctx, lostIDs); err != nil {
 		return err
 	}

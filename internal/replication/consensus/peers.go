@@ -129,10 +129,7 @@ func (h *peerHandler) Describe() []byte {
 	status := (*Node)(h).GetStatus()
 	description.HasLeader, description.IsVerified, description.IsDamaged = current.leader != 0, status.IsVerified, status.IsDamaged
 	description.IsSuspended = (*Node)(h).CheckServable() != nil
-	authVersion := (*Node)(h).readAuthVersion()
-	if description.IsAuthIncomplete = !authVersion.IsComplete; authVersion.IsEnabled {
-		description.AuthRevision = authVersion.Revision
-	}
+	description.Auth = (*Node)(h).readAuthVersion()
 	if current.id == 0 {
 		description.Known = h.initial
 	}

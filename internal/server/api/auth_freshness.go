@@ -12,7 +12,6 @@ import (
 
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/base/wait"
-	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -93,12 +92,6 @@ func (s *Server) getDecidingAuthState() *auth.State {
 		return s.UnresolvedAuth.State
 	}
 	return s.Executor.GetAuthState()
-}
-
-func (s *Server) getAuthVersion() consensus.AuthVersion {
-	isComplete := s.canAuthorizeRecovery()
-	state := s.getDecidingAuthState()
-	return consensus.AuthVersion{Revision: state.GetRevision(), IsEnabled: state.IsEnabled(), IsComplete: isComplete}
 }
 
 func (s *Server) waitForCompleteAuthState(ctx context.Context) error {

@@ -47,14 +47,9 @@ func (s *Server) RequireRoot(handler http.HandlerFunc) http.Handler {
 	})
 }
 
-// authorizeHTTPRequest lets the member's own state allow a removal of members only if there is no leader.
 func (s *session) authorizeHTTPRequest(request *http.Request) (auth.Permit, error) {
-	permit, err := s.authorizeRequest(request)
-	if err != nil || request.URL.Path != LostMembersPath || !s.server.hasLeader() {
-		return permit, err
-	}
-	if s.server.confirmAuthState(request.Context()) != nil && s.server.hasLeader() {
-		return auth.Permit{}, errPermissionsUnconfirmed
+	if request.URL.Path == LostMembersPath {
+		return s.authorizeDeclaration(request)
 	}
 	return s.authorizeRequest(request)
 }
@@ -65,6 +60,10 @@ func writeDenial(writer http.ResponseWriter, err error) {
 		http.Error(writer, denial.Message(), http.StatusServiceUnavailable)
 	case denial.Code() == codes.PermissionDenied:
 		http.Error(writer, denial.Message(), http.StatusForbidden)
+	case denial.Code() == codes.NotFound:
+		http.Error(writer, denial.Message(), http.StatusBadRequest)
+	case denial.Code() == codes.Aborted:
+		http.Error(writer, denial.Message(), http.StatusConflict)
 	default:
 		writer.Header().Set("WWW-Authenticate", `Basic realm="levee"`)
 		http.Error(writer, denial.Message(), http.StatusUnauthorized)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/auth/authenticate"
 	"levee.example/levee/internal/read/scan"
 	"levee.example/levee/internal/read/watch"
@@ -63,6 +64,8 @@ type Options struct {
 
 	// UnresolvedAuth describes the log that this process has found.
 	UnresolvedAuth UnresolvedAuth
+	// PredictAuthState returns the users and roles that the log at position leads to, except for an uncommitted `auth disable`. It returns nil if they are not yet known.
+	PredictAuthState func(position consensus.LogPosition) *auth.State
 	// AuthEnableRefusal is nil unless the member's settings let clients bypass Auth.
 	AuthEnableRefusal error
 
@@ -83,6 +86,7 @@ type Server struct {
 	stall           *stallState
 	auditedFailures *failureLogLimit
 	authFreshness   authFreshness
+	loggedAuth      loggedAuthCache
 	started         chan struct{}
 	goroutines      sync.WaitGroup
 	// redirection moves the calls of clientv3 to other members.
@@ -98,7 +102,9 @@ func NewServer(options Options) *Server {
 	server.leaderPresence.renewContext(server.stopping)
 	server.redirection.initializeLifetimes(server.stopping)
 	firstPresence := server.leaderPresence.getContext()
+	server.loggedAuth.updateRequests = make(chan struct{}, 1)
 	server.Node.PublishAuthVersion(server.getAuthVersion)
+	server.goroutines.Go(server.updateLoggedAuth)
 	server.goroutines.Go(server.monitorLeader)
 	server.goroutines.Go(server.monitorStalls)
 	server.goroutines.Go(server.monitorAuthState)

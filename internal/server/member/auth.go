@@ -2,17 +2,20 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/auth/authenticate"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/api"
+	"levee.example/levee/internal/storage/raftlog"
 	"levee.example/levee/internal/write/apply"
 )
 
@@ -50,24 +53,49 @@ func (m *Member) findUnresolvedAuth(applier *apply.Applier) api.UnresolvedAuth {
 	if lastIndex == 0 {
 		return api.UnresolvedAuth{}
 	}
-	// The previous process may have applied the log up to any index from commitIndex on.
-	state, commitIndex := applier.GetAuthState(), log.GetState().Commit
-	lastEnabled := state
-	var decodeErr error
-	if err := consensus.VisitLoggedRequests(log, applied.Index, func(index uint64, command []byte) {
-		if decodeErr != nil {
-			return
-		}
-		if state, decodeErr = apply.PredictAuthState(state, command); decodeErr == nil && (state.IsEnabled() || index <= commitIndex) {
-			lastEnabled = state
-		}
-	}); err != nil || decodeErr != nil {
+	// The previous process may have applied the log up to any index from the stored commit index on.
+	lastEnabled, _, err := m.predictAuthState(applier, consensus.LogPosition{
+		LastEntry: raftlog.EntryID{Index: log.GetLastIndex()}, CommitIndex: log.GetState().Commit, AppliedIndex: applied.Index,
+	})
+	if err != nil {
 		return api.UnresolvedAuth{LastIndex: lastIndex}
 	}
 	if !lastEnabled.IsEnabled() {
 		return api.UnresolvedAuth{}
 	}
 	return api.UnresolvedAuth{LastIndex: lastIndex, State: lastEnabled}
+}
+
+// predictAuthState returns the last state with Auth enabled that the log passes through from position.CommitIndex on, or else the state at that index.
+// hasCommittedChange is true if a change of Auth is committed and not applied.
+func (m *Member) predictAuthState(applier *apply.Applier, position consensus.LogPosition) (lastEnabled *auth.State, hasCommittedChange bool, err error) {
+	state := applier.GetAuthState()
+	lastEnabled = state
+	var decodeErr error
+	err = consensus.VisitLoggedRequests(m.storage.log, position.AppliedIndex, func(index uint64, command []byte) {
+		if decodeErr != nil || index > position.LastEntry.Index {
+			return
+		}
+		isCommitted := index <= position.CommitIndex
+		hasCommittedChange = hasCommittedChange || isCommitted && apply.ChangesAuth(command)
+		if state, decodeErr = apply.PredictAuthState(state, command); decodeErr == nil && (state.IsEnabled() || isCommitted) {
+			lastEnabled = state
+		}
+	})
+	return lastEnabled, hasCommittedChange, errors.Join(err, decodeErr)
+}
+
+// predictAuthStateAt is api.Options.PredictAuthState.
+func (m *Member) predictAuthStateAt(applier *apply.Applier, position consensus.LogPosition) *auth.State {
+	if term, err := m.storage.log.GetTerm(position.LastEntry.Index); err != nil || term != position.LastEntry.Term {
+		return nil
+	}
+	// Apply runs concurrently, so the prediction may have repeated a committed change.
+	state, hasCommittedChange, err := m.predictAuthState(applier, position)
+	if err != nil || hasCommittedChange && state.IsEnabled() {
+		return nil
+	}
+	return state
 }
 
 // enforcementCheckInterval separates the errors of a member that cannot enforce Auth.

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/read/scan"
 	"levee.example/levee/internal/read/watch"
@@ -291,6 +292,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Plan:                 plan,
 		Authenticator:        m.startAuthenticator(applier, leaderCalls.getServiceNode(tokenService)),
 		UnresolvedAuth:       m.unresolvedAuth,
+		PredictAuthState:     func(position consensus.LogPosition) *auth.State { return m.predictAuthStateAt(applier, position) },
 		AuthEnableRefusal:    settings.CheckAuthIsEnforceable(),
 		Scanner:              scanner,
 		Tenants:              m.startTenantLimiter(applier, executor),

@@ -90,10 +90,8 @@ type Description struct {
 	IsSuspended bool `json:",omitempty"`
 	// IsDamaged is Status.IsDamaged. It is false before release 0.5.0.
 	IsDamaged bool `json:",omitempty"`
-	// AuthRevision is that of the users and roles that the member enforces. It is 0 while Auth is disabled, and before release 0.5.0.
-	AuthRevision uint64 `json:",omitempty"`
-	// IsAuthIncomplete is true while AuthRevision can lack changes that are in the log.
-	IsAuthIncomplete bool `json:",omitempty"`
+	// Auth is zero before release 0.5.0.
+	Auth AuthVersion `json:",omitzero"`
 }
 
 // Bootstrap holds the inputs with which a member without an identity chooses one.
