@@ -218,7 +218,12 @@ func (r *prefixRestorer) commitOperations(ctx context.Context) error {
 func (r *prefixRestorer) commitInParts(ctx context.Context, operations []clientv3.Op) error {
 	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	_, err := r.Client.Txn(requestContext).Then(operations...).Commit()
+	// A transaction around the largest Put exceeds --max-request-bytes.
+	request := operations[0]
+	if len(operations) > 1 {
+		request = clientv3.OpTxn(nil, operations, nil)
+	}
+	_, err := r.Client.Do(requestContext, request)
 	isTooLarge := errors.Is(err, rpctypes.ErrTooManyOps) || errors.Is(err, rpctypes.ErrRequestTooLarge)
 	if middle := len(operations) / 2; isTooLarge && middle > 0 {
 		if err := r.commitInParts(ctx, operations[:middle]); err != nil {

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/transfer/backup"
@@ -20,6 +22,14 @@ func TestPrefixIsRestoredWithinALowLimitOfOperations(t *testing.T) {
 func TestPrefixIsRestoredWithinALowLimitOfRequestBytes(t *testing.T) {
 	t.Parallel()
 	runPrefixRestore(t, "--max-request-bytes=65536", strings.Repeat("v", 60000))
+}
+
+func TestPrefixIsRestoredWithTheLargestValueOfAPut(t *testing.T) {
+	t.Parallel()
+	const maxRequestBytes = 65536
+	request := &pb.PutRequest{Key: []byte("/a/10"), Value: make([]byte, maxRequestBytes)}
+	request.Value = request.Value[proto.Size(request)-maxRequestBytes:]
+	runPrefixRestore(t, fmt.Sprint("--max-request-bytes=", maxRequestBytes), string(request.Value))
 }
 
 func runPrefixRestore(t *testing.T, memberFlag, value string) {
