@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"levee.example/levee/internal/auth"
+	"levee.example/levee/internal/storage/integrity"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/snapshot/archive"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
@@ -201,8 +203,15 @@ func readLeveeStatus(file *backupFile, status *Status) error {
 	manifest := reader.Manifest
 	status.Revision, status.CompactedRevision = mvcc.Revision(manifest.Revision), mvcc.Revision(max(manifest.CompactedRevision, 0))
 	status.KeyCount = manifest.KeyCount
-	_, err = verifyArchiveInPlace(file, reader)
-	return err
+	fs, err := verifyArchiveInPlace(file, reader)
+	if err != nil {
+		return err
+	}
+	return markArchiveDamage(integrity.InspectGeneration(fs, "", statusIndexBytes, func(store *mvcc.Store) error {
+		state, err := auth.LoadState(store)
+		status.IsAuthEnabled = err == nil && state.IsEnabled()
+		return err
+	}))
 }
 
 // verifyArchiveInPlace reads the rest of reader, which is the archive of file, and returns its files.
