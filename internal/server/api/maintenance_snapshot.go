@@ -21,6 +21,8 @@ const (
 	backupBlobSizeBytes = 64 << 10
 	// backupStallTimeout ends a backup whose client stopped reading, because it holds disk space and a slot.
 	backupStallTimeout = time.Minute
+	// backupCreationTimeout limits the wait for a backup while none makes progress. It lets backupStallTimeout free a slot first.
+	backupCreationTimeout = backupStallTimeout + 15*time.Second
 	// staleBackupCatchUpTimeout limits the wait for the cluster's latest writes if the client accepts a stale backup.
 	staleBackupCatchUpTimeout = 3 * time.Second
 	// AllowStaleBackupKey is the gRPC metadata key with which a client of Maintenance.Snapshot
@@ -92,30 +94,23 @@ func (s *Server) sendBackup(stream Stream, _ *pb.SnapshotRequest) error {
 	return s.describeBackupError(err)
 }
 
-// createBackup returns if the member stalls, although a hung disk blocks the creation. A stale backup is the last resort, and so waits.
-func (s *Server) createBackup(stream Stream) (*snapshot.Backup, error) {
+// createBackup returns if the member or its backups stall. A stale backup is the last resort, and so waits.
+func (s *Server) createBackup(stream Stream) (backup *snapshot.Backup, _ error) {
 	if allowsStaleBackup(stream) {
 		return s.Snapshots.CreateBackup(stream.Context())
 	}
-	var backup *snapshot.Backup
-	progress, result := s.stall.getProgress(), make(chan error)
-	go func() {
-		var err error
-		backup, err = s.Snapshots.CreateBackup(stream.Context())
-		select {
-		case result <- err:
-		case <-progress.Done():
-			if err == nil {
-				_ = backup.Close() // The call has failed already.
-			}
-		}
-	}()
-	select {
-	case err := <-result:
-		return backup, err
-	case <-progress.Done():
-		return nil, status.Errorf(codes.FailedPrecondition, "levee: take the backup from another member: %v", errStalled)
+	progress := s.stall.getProgress()
+	err := s.runUntilStalled(stream.Context(), func(ctx context.Context) (err error) {
+		backup, err = s.Snapshots.CreateBackupWithTimeout(ctx, backupCreationTimeout)
+		return err
+	})
+	if err != nil && progress.Err() != nil {
+		err = errStalled
 	}
+	if errors.Is(err, errStalled) || errors.Is(err, snapshot.ErrBackupStalled) {
+		return nil, status.Errorf(codes.FailedPrecondition, "levee: take the backup from another member: %v", err)
+	}
+	return backup, err
 }
 
 func (s *Server) describeBackupError(err error) error {

@@ -37,6 +37,7 @@ func (m *Manager) CreateBackup(ctx context.Context) (*Backup, error) {
 	if err := m.backupSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
+	m.backupStepCount.Add(1)
 	snapshot, err := m.linkFilesAndCountKeys(ctx)
 	// The pin expires if the member is paused or its disk stalls.
 	for errors.Is(err, mvcc.ErrCompacted) && ctx.Err() == nil {
@@ -97,7 +98,7 @@ func (m *Manager) countKeys(ctx context.Context, revision mvcc.Revision, pin *mv
 	if err := m.options.Store.WaitForRevision(ctx, revision); err != nil {
 		return 0, err
 	}
-	runStep := m.newStepRunner(ctx, admission.List)
+	runStep := m.newBackupStepRunner(ctx)
 	for start := []byte{}; start != nil && err == nil; pin.Renew() {
 		err = runStep(func() (err error) {
 			_, start, err = m.options.Store.VisitVersionsInStep(mvcc.KeyRange{Start: start}, mvcc.AtRevision(revision), keysPerCountingStep, func(*mvcc.Version) bool {
@@ -114,7 +115,7 @@ func (m *Manager) countKeys(ctx context.Context, revision mvcc.Revision, pin *mv
 func (b *Backup) Write(ctx context.Context, writer io.Writer) error {
 	m := b.snapshot.manager
 	writer = io.MultiWriter(m.options.Scheduler.NewWriter(ctx, admission.List, writer), newByteCounter(m.sentBytes))
-	return m.classifySourceError(writeBackup(b.source, writer, m.newStepRunner(ctx, admission.List)))
+	return m.classifySourceError(writeBackup(b.source, writer, m.newBackupStepRunner(ctx)))
 }
 
 func writeBackup(source *archive.Source, writer io.Writer, runStep archive.StepRunner) error {

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,6 +57,8 @@ type Manager struct {
 	backupSlots     *semaphore.Weighted
 	// backupAborts maps each open *Backup to the context.CancelFunc of its Aborted.
 	backupAborts sync.Map
+	// backupStepCount rises whenever any backup makes progress.
+	backupStepCount atomic.Uint64
 
 	receivedBytes, sentBytes, corruptFiles prometheus.Counter
 }
