@@ -1,10 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
@@ -17,18 +21,27 @@ const (
 	newLeaseTimeout = time.Second
 	// listingTimeDivisor limits the listings of leases to this fraction of the time.
 	listingTimeDivisor = 10
+	// maxListingTimePerLease bounds the work of a listing. Any further time is a wait for the member.
+	maxListingTimePerLease = 5 * time.Microsecond
+	// concurrentLeaseBatchCount gives about 5,000 leases a second at a round trip of 60 ms.
+	concurrentLeaseBatchCount = 8
 )
 
 // leaseTable has the leases that a session has recorded. The cluster has no events for leases, so the session lists them.
 type leaseTable struct {
 	recorded map[mvcc.LeaseID]recordedLease
-	// unreadIDs has the leases of the open segment's keys whose TTL may be unrecorded.
-	unreadIDs map[mvcc.LeaseID]struct{}
+	// unreadIDs has the leases of keys whose TTL or owner may be unrecorded. Only a complete leaseBatch removes one.
+	unreadIDs map[mvcc.LeaseID]unreadLease
+	// inheritedRevision is the UnreadLeaseRevision of the previous session, until the first listing is recorded.
+	inheritedRevision mvcc.Revision
 	// listingCount is the number of listings that have started.
 	listingCount uint64
 	// firstIndex is the session's first segment.
 	firstIndex segmentIndex
 }
+
+// unreadLease has the first and the last revision of the Puts that need a read of the lease.
+type unreadLease struct{ firstRevision, lastRevision mvcc.Revision }
 
 type recordedLease struct {
 	ttlSeconds int64
@@ -42,55 +55,94 @@ type recordedLease struct {
 // listingsPerProvisionalRead separates the reads of a TTL that may be provisional, because it may be final too.
 const listingsPerProvisionalRead = 4
 
-func newLeaseTable(firstIndex segmentIndex) leaseTable {
-	return leaseTable{firstIndex: firstIndex, recorded: map[mvcc.LeaseID]recordedLease{}, unreadIDs: map[mvcc.LeaseID]struct{}{}}
+func newLeaseTable(open segmentRecord) leaseTable {
+	return leaseTable{
+		firstIndex: open.Index, inheritedRevision: open.UnreadLeaseRevision, recorded: map[mvcc.LeaseID]recordedLease{}, unreadIDs: map[mvcc.LeaseID]unreadLease{},
+	}
 }
 
 func (t *leaseTable) addKey(put changes.Change) {
 	// A new key can belong to a later grant of the same ID.
 	if _, isRecorded := t.recorded[put.Lease]; put.Lease != mvcc.NoLease && (!isRecorded || put.Version == 1) {
-		t.unreadIDs[put.Lease] = struct{}{}
+		t.unreadIDs[put.Lease] = unreadLease{firstRevision: cmp.Or(t.unreadIDs[put.Lease].firstRevision, put.Revision), lastRevision: put.Revision}
 	}
 }
 
-func (t *leaseTable) takeUnreadIDs() []mvcc.LeaseID {
-	defer clear(t.unreadIDs)
-	return slices.Collect(maps.Keys(t.unreadIDs))
+// markRead takes the revision that the watch had reached before the read of the lease id.
+func (t *leaseTable) markRead(id mvcc.LeaseID, revision mvcc.Revision) {
+	if unread := t.unreadIDs[id]; unread.lastRevision > revision {
+		t.unreadIDs[id] = unreadLease{firstRevision: max(unread.firstRevision, revision+1), lastRevision: unread.lastRevision}
+	} else {
+		delete(t.unreadIDs, id)
+	}
+}
+
+// getUnreadRevision returns the value of segmentRecord.UnreadLeaseRevision.
+func (t *leaseTable) getUnreadRevision() mvcc.Revision {
+	revision := t.inheritedRevision
+	for _, unread := range t.unreadIDs {
+		revision = min(cmp.Or(revision, unread.firstRevision), unread.firstRevision)
+	}
+	return revision
+}
+
+// leaseRequest selects the leases to read. The watch has reached revision before that.
+type leaseRequest struct {
+	ids      []mvcc.LeaseID
+	revision mvcc.Revision
+}
+
+func (s *session) listUnreadLeasesLocked() leaseRequest {
+	return leaseRequest{ids: slices.Collect(maps.Keys(s.leases.unreadIDs)), revision: s.open.LastRevision}
 }
 
 // leaseBatch has the TTLs and the owners of ids. They are recorded together, so that no segment ends between them.
 type leaseBatch struct {
-	ids []mvcc.LeaseID
+	leaseRequest
 	// ttlSeconds is the result of follow.Reader.ReadLeaseTTLs.
 	ttlSeconds []int64
-	// tenantNames is shorter than ids after a failure.
+	// tenantNames is nil after a failure, and from a member of release 0.4.0.
 	tenantNames []string
+	// isComplete is false after a failure.
+	isComplete bool
 }
 
-// readLeases also returns what it has read before a failure. It reads all TTLs first, because a key whose lease has none expires early.
-func (s *session) readLeases(ctx context.Context, ids []mvcc.LeaseID) (batch leaseBatch, err error) {
-	batch.ids = ids
-	if batch.ttlSeconds, err = s.reader.ReadLeaseTTLs(ctx, ids); err != nil {
-		return batch, err
+// readLeases passes the batches to consume one at a time, also those that have failed.
+func (s *session) readLeases(ctx context.Context, request leaseRequest, consume func(leaseBatch)) error {
+	var consumeMutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentLeaseBatchCount)
+	for ids := range slices.Chunk(request.ids, tenant.MaxLeaseOwnerCount) {
+		group.Go(func() (err error) {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			batch := leaseBatch{leaseRequest: leaseRequest{ids: ids, revision: request.revision}}
+			if batch.ttlSeconds, err = s.reader.ReadLeaseTTLs(ctx, ids); err == nil {
+				batch.tenantNames, err = s.reader.ReadLeaseOwners(ctx, ids)
+			}
+			batch.isComplete = err == nil
+			consumeMutex.Lock()
+			defer consumeMutex.Unlock()
+			consume(batch)
+			return err
+		})
 	}
-	for chunk := range slices.Chunk(ids, tenant.MaxLeaseOwnerCount) {
-		names, err := s.reader.ReadLeaseOwners(ctx, chunk)
-		if err != nil {
-			return batch, err
-		}
-		batch.tenantNames = append(batch.tenantNames, names...)
-	}
-	return batch, nil
+	return group.Wait()
 }
 
+// addLeasesLocked also records the TTLs of a batch that has failed, because a key whose lease has none expires early.
 func (s *session) addLeasesLocked(batch leaseBatch) {
 	for index, id := range batch.ids {
+		if batch.isComplete {
+			s.leases.markRead(id, batch.revision)
+		}
 		if batch.ttlSeconds[index] == 0 {
 			continue
 		}
 		previous := s.leases.recorded[id]
 		lease := recordedLease{ttlSeconds: batch.ttlSeconds[index], listingCount: s.leases.listingCount, tenantName: previous.tenantName}
-		if lease.isOwnerRead = index < len(batch.tenantNames); lease.isOwnerRead {
+		if lease.isOwnerRead = batch.tenantNames != nil; lease.isOwnerRead {
 			lease.tenantName = batch.tenantNames[index]
 		}
 		if lease.ttlSeconds != previous.ttlSeconds || lease.tenantName != previous.tenantName {
@@ -100,25 +152,47 @@ func (s *session) addLeasesLocked(batch leaseBatch) {
 	}
 }
 
-// recordListedLeases records nothing after a failure. The last segment still reads the leases of its keys.
-func (s *session) recordListedLeases(ctx context.Context, ids []mvcc.LeaseID) error {
-	batch, err := s.readLeases(ctx, ids)
-	if err != nil {
-		return err
-	}
+func (s *session) addLeases(batch leaseBatch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.addLeasesLocked(batch)
-	return nil
+}
+
+// recordListedLeases omits a batch that has failed. The last segment still reads the leases of its keys.
+func (s *session) recordListedLeases(ctx context.Context, request leaseRequest, ownerlessIDs []mvcc.LeaseID) error {
+	if len(ownerlessIDs) > 0 {
+		// A member of release 0.4.0 would otherwise get a read of each lease with each listing.
+		if names, err := s.reader.ReadLeaseOwners(ctx, ownerlessIDs[:1]); err != nil {
+			return err
+		} else if names != nil {
+			request.ids = append(request.ids, ownerlessIDs...)
+		}
+	}
+	return s.readLeases(ctx, request, func(batch leaseBatch) {
+		if batch.isComplete {
+			s.addLeases(batch)
+		}
+	})
+}
+
+// getListingDelay returns the pause after a listing of leaseCount leases. Only their work counts, not an outage during the listing.
+func getListingDelay(listingTime, previousListingTime time.Duration, leaseCount int) time.Duration {
+	return min(listingTimeDivisor*min(listingTime, previousListingTime, time.Duration(leaseCount)*maxListingTimePerLease), time.Minute)
+}
+
+func (s *session) countRecordedLeases() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.leases.recorded)
 }
 
 func (s *session) recordLeases(ctx context.Context) error {
-	for ctx.Err() == nil {
+	for previousListingTime := time.Duration(0); ctx.Err() == nil; {
 		startTime := time.Now()
-		unrecordedIDs, err := s.listUnrecordedLeases(ctx)
+		request, ownerlessIDs, err := s.listUnrecordedLeases(ctx)
 		listingTime := time.Since(startTime)
 		if err == nil {
-			err = s.recordListedLeases(ctx, unrecordedIDs)
+			err = s.recordListedLeases(ctx, request, ownerlessIDs)
 		}
 		if err == nil {
 			err = s.recordRemovedLeases(ctx)
@@ -126,32 +200,39 @@ func (s *session) recordLeases(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		_ = wait.SleepFor(ctx, max(s.getPollInterval(), min(listingTimeDivisor*listingTime, time.Minute))) // The loop's condition checks ctx.
+		s.recordPollTime(&s.pollTimes.leaseTime, startTime)
+		_ = wait.SleepFor(ctx, max(s.getPollInterval(), getListingDelay(listingTime, previousListingTime, s.countRecordedLeases()))) // The loop's condition checks ctx.
+		previousListingTime = listingTime
 	}
 	return ctx.Err()
 }
 
-// listUnrecordedLeases returns the leases whose TTL or owner must be read. It also updates the listingCount of each recorded lease that exists.
-func (s *session) listUnrecordedLeases(ctx context.Context) (unrecordedIDs []mvcc.LeaseID, _ error) {
+// listUnrecordedLeases returns the leases whose TTL must be read, and the others whose owner is unread.
+// It also updates the listingCount of each recorded lease that exists.
+func (s *session) listUnrecordedLeases(ctx context.Context) (request leaseRequest, ownerlessIDs []mvcc.LeaseID, _ error) {
 	s.mutex.Lock()
 	s.leases.listingCount++
 	s.mutex.Unlock()
 	listed, err := s.reader.ListLeases(ctx)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	request = s.listUnreadLeasesLocked()
 	for _, status := range listed {
 		id := mvcc.LeaseID(status.ID)
-		if lease, isRecorded := s.leases.recorded[id]; isRecorded {
+		lease, isRecorded := s.leases.recorded[id]
+		if isRecorded {
 			lease.listingCount = s.leases.listingCount
 			s.leases.recorded[id] = lease
-			if !lease.isOwnerRead || s.leases.listingCount%listingsPerProvisionalRead == 0 && s.reader.MayBeProvisional(lease.ttlSeconds) {
-				unrecordedIDs = append(unrecordedIDs, id)
-			}
-		} else {
-			unrecordedIDs = append(unrecordedIDs, id)
+		}
+		switch _, isRequested := s.leases.unreadIDs[id]; {
+		case isRequested:
+		case !isRecorded || s.leases.listingCount%listingsPerProvisionalRead == 0 && s.reader.MayBeProvisional(lease.ttlSeconds):
+			request.ids = append(request.ids, id)
+		case !lease.isOwnerRead:
+			ownerlessIDs = append(ownerlessIDs, id)
 		}
 	}
-	return unrecordedIDs, err
+	return request, ownerlessIDs, err
 }
 
 // recordRemovedLeases removes the leases that the last listing lacks, after the deletions of their keys.
@@ -167,6 +248,9 @@ func (s *session) recordRemovedLeases(ctx context.Context) error {
 			delete(s.leases.recorded, id)
 			err = s.addChangeLocked(changes.Change{Kind: changes.RemoveLease, Lease: id})
 		}
+	}
+	if err == nil {
+		s.leases.inheritedRevision = 0
 	}
 	// The table lacks the leases that have ended before the session. A reader finds them, and a new chain has none.
 	if err == nil && s.leases.listingCount == 1 && s.leases.firstIndex != s.open.ChainIndex {

@@ -40,12 +40,14 @@ type player struct {
 	previous segmentRecord
 	// leaseIndexes maps each existing lease to the segment of its last SetLease, or to zero if it is from the snapshot.
 	leaseIndexes map[mvcc.LeaseID]segmentIndex
+	// lateLeaseIDs has the leases of the applied keys whose SetLease may follow the segment previous.
+	lateLeaseIDs map[mvcc.LeaseID]struct{}
 }
 
 func newPlayer(options ExtractOptions, archive *catalog, base Snapshot, directory string) *player {
 	p := &player{
 		ExtractOptions: options, archive: archive, base: base, directory: directory, leaseIndexes: map[mvcc.LeaseID]segmentIndex{},
-		revision: base.Revision, target: noTarget,
+		revision: base.Revision, target: noTarget, lateLeaseIDs: map[mvcc.LeaseID]struct{}{},
 	}
 	if options.Point.Revision != 0 {
 		p.target = options.Point.Revision
@@ -85,7 +87,7 @@ func (p *player) playSegments(ctx context.Context, apply func(changes.Change) er
 	case p.target == noTarget && p.Point.Time.After(completeTime):
 		return 0, fmt.Errorf("%w: it is complete only until %s; without --time, you get its last state", ErrNotArchived, FormatTime(completeTime))
 	}
-	return p.revision, nil
+	return p.revision, p.playLateLeases(ctx, apply)
 }
 
 func (p *player) addLastRevision(err error) error {
@@ -128,7 +130,9 @@ func (p *player) playSegment(s *segment, apply func(changes.Change) error) error
 		case change.Revision > p.target && nextRevision == 0:
 			nextRevision = change.Revision
 		case change.Revision <= p.target && change.Revision >= firstRevision:
-			p.revision = change.Revision
+			if p.revision = change.Revision; change.Lease != mvcc.NoLease && change.Revision > s.getCompleteRevision() {
+				p.lateLeaseIDs[change.Lease] = struct{}{}
+			}
 			return apply(change)
 		}
 		return nil
@@ -140,6 +144,9 @@ func (p *player) playSegment(s *segment, apply func(changes.Change) error) error
 		err = p.removeLeasesBefore(s.AllLeasesSince, apply)
 	}
 	p.revision, p.previous = min(max(p.revision, s.LastRevision), p.target), s.segmentRecord
+	if p.revision <= s.getCompleteRevision() {
+		clear(p.lateLeaseIDs)
+	}
 	return err
 }
 
@@ -167,6 +174,7 @@ func (p *player) recordLeaseChange(change changes.Change, index segmentIndex) {
 		p.leaseIndexes[change.Lease] = index
 	case changes.RemoveLease:
 		delete(p.leaseIndexes, change.Lease)
+		delete(p.lateLeaseIDs, change.Lease)
 	default:
 	}
 }
@@ -216,9 +224,21 @@ func (p *player) readTimeMarks(s *segment, isAfterTime bool) error {
 		return fmt.Errorf("%w: `levee backup` did not reach the cluster in time, or that was a standby and behind its source, between %s (revision %d) and %s; use --revision",
 			ErrNotArchived, FormatTime(covering.getCompleteTime()), p.target, FormatTime(nextMark.Time))
 	}
+	return p.checkOutage(s)
+}
+
+// checkOutage takes the first segment that ends after Point.Time.
+func (p *player) checkOutage(s *segment) error {
+	cause := "`levee backup` did not reach the cluster"
+	if s.OutageTime.IsZero() {
+		cause = "release 0.4.0 has not recorded whether it reached the cluster"
+		if err := s.inferOutage(p.previous); err != nil {
+			return err
+		}
+	}
 	if !s.OutageTime.IsZero() && min(p.Point.Time.Sub(s.OutageTime), p.Point.Time.Sub(p.base.Time)) > maxSettingsAge {
-		return fmt.Errorf("%w: `levee backup` did not reach the cluster between %s and %s, so it lacks the leases, users and tenants of that time; use one of those times, or --revision %d",
-			ErrNotArchived, FormatTime(s.OutageTime), FormatTime(s.EndTime), p.target)
+		return fmt.Errorf("%w: %s between %s and %s, so it lacks the leases, users and tenants of that time; use one of those times, or --revision %d",
+			ErrNotArchived, cause, FormatTime(s.OutageTime), FormatTime(s.EndTime), p.target)
 	}
 	return nil
 }

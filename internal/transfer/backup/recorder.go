@@ -156,7 +156,9 @@ func (r *recorder) newSession(ctx context.Context, archive catalog, isCompacted 
 	} else if wasIdle {
 		open.TimeMarks = []timeMark{{Time: archive.head.CompleteTime, Revision: last.LastRevision, IsStandby: archive.head.IsStandby}}
 	}
-	open.LastRevision = open.AfterRevision
+	if open.LastRevision = open.AfterRevision; open.ChainIndex == last.ChainIndex {
+		open.UnreadLeaseRevision = last.UnreadLeaseRevision
+	}
 	r.metrics.recordGap(open.GapTime)
 	r.logger.Info("recording changes", "after_revision", open.AfterRevision, "segment", open.Index.getName())
 	return newSession(r, open, &archive)

@@ -57,13 +57,24 @@ type segmentRecord struct {
 	PreviousChainTime time.Time `json:"previous_chain_time,omitzero"`
 	// GapTime is when the chain began, unless it is the archive's first.
 	GapTime time.Time `json:"gap_time,omitzero"`
-	// OutageTime, if not zero, is the start of an interval above maxSettingsAge without a mark, which has ended in this segment.
+	// OutageTime, if not zero, is the start of an interval above maxSettingsAge without a mark.
+	// Each segment has it from the next mark until the leases, users and tenants have been read again.
 	OutageTime time.Time `json:"outage_time,omitzero"`
 	// HasDiverged, throughout a chain, means that the cluster had another write in place of the last one of the preceding chain.
 	HasDiverged bool `json:"has_diverged,omitzero"`
 	// AllLeasesSince, if not zero, means that the segments from that index through this one have a SetLease for every lease that exists.
 	AllLeasesSince segmentIndex `json:"all_leases_since,omitzero"`
-	BodyChecksum   uint32       `json:"body_checksum"`
+	// UnreadLeaseRevision, if not zero, is the first revision with a key whose SetLease may follow in a later segment.
+	UnreadLeaseRevision mvcc.Revision `json:"unread_lease_revision,omitzero"`
+	BodyChecksum        uint32        `json:"body_checksum"`
+}
+
+// getCompleteRevision returns the last revision whose keys have their leases at the end of the segment.
+func (r segmentRecord) getCompleteRevision() mvcc.Revision {
+	if r.UnreadLeaseRevision != 0 {
+		return r.UnreadLeaseRevision - 1
+	}
+	return r.LastRevision
 }
 
 // isRollbackOf reports whether the cluster of earlier may have started from an old disk before r.
@@ -199,9 +210,9 @@ func (s *segment) verifyContent(expectedIndex segmentIndex) error {
 	return nil
 }
 
-// visitChanges calls visit with each change, which is valid during the call. It may be called once.
+// visitChanges calls visit with each change, which is valid during the call.
 func (s *segment) visitChanges(visit func(changes.Change) error) error {
-	decoder, err := zstd.NewReader(s.body, zstd.WithDecoderConcurrency(1))
+	decoder, err := zstd.NewReader(io.NewSectionReader(s.body, 0, s.body.Size()), zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return err
 	}

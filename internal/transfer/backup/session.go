@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +39,8 @@ type session struct {
 	// head belongs to the goroutine of uploadSegments.
 	head       head
 	headWriter headWriter
+	// endedPollTime is pollTimes.getOldest at the end of the last segment. It belongs to the goroutine of uploadSegments.
+	endedPollTime time.Time
 
 	mutex  sync.Mutex
 	writer *segmentWriter
@@ -47,6 +51,9 @@ type session struct {
 	pendingReads []timeMark
 	// lastMarkTime is zero before the archive's first mark.
 	lastMarkTime time.Time
+	// outageEndTime is that of the first mark after the last outage.
+	outageEndTime time.Time
+	pollTimes     pollTimes
 	// isStandby is that of the last mark. hasPromotion means that the open segment has the first mark after a standby's.
 	// It must then be stored before the head advances, or the head would cover the time in which the standby was behind.
 	isStandby, hasPromotion bool
@@ -60,7 +67,7 @@ func newSession(r *recorder, open segmentRecord, archive *catalog) (*session, er
 		return nil, err
 	}
 	s := &session{
-		recorder: r, segmentFull: wait.NewSignal(), segmentEnded: wait.NewSignal(), writer: writer, open: open, leases: newLeaseTable(open.Index),
+		recorder: r, segmentFull: wait.NewSignal(), segmentEnded: wait.NewSignal(), writer: writer, open: open, leases: newLeaseTable(open),
 		head:           head{LastIndex: open.Index - 1, CompleteTime: archive.head.CompleteTime, IsStandby: archive.head.IsStandby, SnapshotName: archive.head.SnapshotName},
 		newestSnapshot: archive.getNewestSnapshot(), isStandby: archive.head.IsStandby, lastMarkTime: archive.head.CompleteTime,
 	}
@@ -150,11 +157,8 @@ func (s *session) recordTimeMarks(ctx context.Context) error {
 		}
 		s.mutex.Lock()
 		markTime := time.Now().UTC()
-		if s.open.OutageTime.IsZero() && markTime.Sub(s.lastMarkTime) > maxSettingsAge {
-			// No later time of this segment can be restored.
-			if s.open.OutageTime = s.lastMarkTime; !s.lastMarkTime.IsZero() && s.Interval > maxSettingsAge {
-				s.segmentFull.Notify()
-			}
+		if markTime.Sub(s.lastMarkTime) > maxSettingsAge {
+			s.open.OutageTime, s.outageEndTime = cmp.Or(s.open.OutageTime, s.lastMarkTime), time.Now()
 		}
 		s.lastMarkTime = markTime
 		s.open.TimeMarks = appendTimeMark(s.open.TimeMarks, timeMark{Time: markTime, Revision: read.Revision, StartTime: read.Time.UTC(), IsStandby: read.IsStandby})
@@ -217,14 +221,13 @@ func (s *session) endOpenSegment(ctx context.Context) (segmentRecord, *os.File, 
 	defer cancel()
 	// The watch waits only for the leases of the keys that arrive during the first reads. After a failure, the next listing reads the rest.
 	s.mutex.Lock()
-	ids := s.leases.takeUnreadIDs()
+	request := s.listUnreadLeasesLocked()
 	s.mutex.Unlock()
-	leases, _ := s.readLeases(ctx, ids)
+	_ = s.readLeases(ctx, request, s.addLeases)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.addLeasesLocked(leases)
-	leases, _ = s.readLeases(ctx, s.leases.takeUnreadIDs())
-	s.addLeasesLocked(leases)
+	_ = s.readLeases(ctx, s.listUnreadLeasesLocked(), s.addLeasesLocked)
+	s.open.UnreadLeaseRevision, s.endedPollTime = s.leases.getUnreadRevision(), s.pollTimes.getOldest()
 	record := s.open
 	if isEmpty := s.writer.sizeBytes == 0 && record.LastRevision == record.AfterRevision && record.AllLeasesSince == 0 && !s.hasUncoveredTimeLocked(); s.writeErr != nil || isEmpty && record.Index != record.ChainIndex {
 		return record, nil, s.writeErr
@@ -232,7 +235,10 @@ func (s *session) endOpenSegment(ctx context.Context) (segmentRecord, *os.File, 
 	record.EndTime = time.Now().UTC()
 	file, err := s.writer.endSegment(record)
 	s.open.Index, s.open.AfterRevision, s.open.TimeMarks, s.open.AllLeasesSince = record.Index+1, record.LastRevision, nil, 0
-	s.open.PreviousChainTime, s.open.OutageTime, s.hasPromotion = time.Time{}, time.Time{}, false
+	s.open.PreviousChainTime, s.hasPromotion = time.Time{}, false
+	if s.hasPolledSinceOutageLocked() {
+		s.open.OutageTime = time.Time{}
+	}
 	if s.writeErr = err; err == nil {
 		s.writeErr = s.writer.beginSegment(s.WorkDirectory)
 	}
@@ -245,15 +251,17 @@ func (s *session) hasUncoveredTimeLocked() bool {
 }
 
 // advanceHead takes the record of the last stored revisions. They cannot be restored before their chain has a snapshot.
+// The head passes no key whose lease is unread, and no time whose leases, users and tenants are not stored.
 func (s *session) advanceHead(stored segmentRecord) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.newestSnapshot.firstIndex > 0 {
 		s.head.SnapshotName = s.newestSnapshot.GetName()
 	}
-	for ; !s.hasUncoveredTimeLocked() && len(s.pendingReads) > 0 && s.pendingReads[0].Revision <= stored.LastRevision; s.pendingReads = s.pendingReads[1:] {
-		if s.newestSnapshot.firstIndex >= stored.ChainIndex {
-			s.head.CompleteTime, s.head.IsStandby = s.pendingReads[0].Time, s.pendingReads[0].IsStandby
+	for ; !s.hasUncoveredTimeLocked() && len(s.pendingReads) > 0 && s.pendingReads[0].Revision <= stored.getCompleteRevision(); s.pendingReads = s.pendingReads[1:] {
+		if s.newestSnapshot.firstIndex >= stored.ChainIndex && !s.endedPollTime.IsZero() {
+			s.head.CompleteTime = slices.MinFunc([]time.Time{s.pendingReads[0].Time, s.endedPollTime.UTC()}, time.Time.Compare)
+			s.head.IsStandby = s.pendingReads[0].IsStandby
 		}
 	}
 }

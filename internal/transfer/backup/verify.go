@@ -36,12 +36,17 @@ func (i *Interval) addSegment(record segmentRecord) {
 	i.LastRevision = max(i.LastRevision, record.LastRevision)
 	// A segment can end long after the cluster's last answer.
 	for _, mark := range record.TimeMarks {
-		if mark.Revision <= i.LastRevision {
+		if mark.Revision <= max(i.FirstRevision, record.getCompleteRevision()) {
 			i.extendTo(mark.getCompleteTime())
 		}
 	}
 	if !record.OutageTime.IsZero() && record.EndTime.Sub(i.FirstTime) > maxSettingsAge {
-		i.Outages = append(i.Outages, Outage{StartTime: slices.MaxFunc([]time.Time{record.OutageTime, i.FirstTime}, time.Time.Compare), EndTime: record.EndTime})
+		startTime := slices.MaxFunc([]time.Time{record.OutageTime, i.FirstTime}, time.Time.Compare)
+		// An outage can span several segments.
+		if count := len(i.Outages); count > 0 && i.Outages[count-1].StartTime.Equal(startTime) {
+			i.Outages = i.Outages[:count-1]
+		}
+		i.Outages = append(i.Outages, Outage{StartTime: startTime, EndTime: record.EndTime})
 	}
 }
 
@@ -133,11 +138,15 @@ func (v *verifier) verifySnapshot(ctx context.Context, verified Snapshot) error 
 // verifySegment returns the zero record after a defect.
 func (v *verifier) verifySegment(ctx context.Context, index segmentIndex) (record segmentRecord) {
 	err := readSegment(ctx, v.store, v.directory, index, func(s *segment) error {
-		if record = s.segmentRecord; v.previous.Index != 0 {
+		if v.previous.Index != 0 {
 			if err := s.checkFollows(v.previous); err != nil {
 				return err
 			}
 		}
+		if err := s.inferOutage(v.previous); err != nil {
+			return err
+		}
+		record = s.segmentRecord
 		return s.visitChanges(func(changes.Change) error { return nil })
 	})
 	if err != nil {

@@ -1,0 +1,31 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
+)
+
+func TestOutageDuringAListingDelaysNoLaterOne(t *testing.T) {
+	t.Parallel()
+	const outageTime = 30 * time.Second
+	require.Less(t, getListingDelay(outageTime, outageTime, 1000), maxPollInterval)
+	require.Equal(t, listingTimeDivisor*time.Second, getListingDelay(outageTime, time.Second, 1_000_000))
+}
+
+func TestReadOfALeaseCoversOnlyEarlierKeys(t *testing.T) {
+	t.Parallel()
+	table := newLeaseTable(segmentRecord{})
+	for _, revision := range []mvcc.Revision{5, 9} {
+		table.addKey(changes.Change{Kind: changes.Put, Revision: revision, Lease: 1, Version: 1})
+	}
+	require.EqualValues(t, 5, table.getUnreadRevision())
+	table.markRead(1, 7)
+	require.EqualValues(t, 8, table.getUnreadRevision())
+	table.markRead(1, 9)
+	require.Zero(t, table.getUnreadRevision())
+}
