@@ -7,4 +7,4 @@
 - **Rejected.** A check at the source before each deletion would delay the copy, and lose the backlog with the source.
 - **Cost.** A new change in format 5, and one small record for each batch that deletes a leased key. A forced promotion also ends a live lease whose last key was deleted since the last listing, such as the session of a mutex that was just unlocked.
 - **Tests.** `TestForcedPromotionHasAllOfARevokeOrNone`, `TestCutoverKeepsALeaseWhoseLastKeyWasJustDeleted`.
-- **Open.** A restore to a point between a revoke and the next listing has the lease without its keys (`TestRestoreHasAllOfARevokeOrNone`). By reading, so has the standby of a standby. No fix was attempted: a segment does not name the lease of a deleted key.
+- **A standby's standby** had the same gap, because the first standby still lists such a lease. Its command now confirms no revision that the first has not (`TestForcedPromotionOfAStandbysStandbyHasAllOfARevokeOrNone`).

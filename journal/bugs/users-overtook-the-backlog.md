@@ -5,5 +5,5 @@
 - **Cause.** Each refresh downloaded the current users, whatever the lag. Only the last check of the users was kept.
 - **Fix.** The last check of each auth revision is kept, and the events that it covers are copied first. A refresh copies users only without a backlog. A download covers all events up to its snapshot.
 - **Cost.** A revocation reaches a standby as late as the writes around it.
-- **Still open.** The source gives only its current users, and no position of a change among the events. So the users are ahead of the events between the last check before a change and the download, which is the whole backlog if no command ran. Copying them later instead would show new values to revoked users. Applying the intersection of both sets of permissions meanwhile was not tried.
-- **Tests.** `TestStandbyGetsTheBacklogThatPrecedesAChangeOfUsers`, `TestStandbyGetsAGrantAfterTheBacklogThatPrecedesIt`, and the expected failure `TestGrantShowsNoValueThatWasDeletedWhileNoFollowerRan`.
+- **Remainder.** The users were still [ahead of the keys](users-ahead-of-the-keys.md) between the last check before a change and the download.
+- **Tests.** `TestStandbyGetsTheBacklogThatPrecedesAChangeOfUsers`, `TestStandbyGetsAGrantAfterTheBacklogThatPrecedesIt`.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -143,7 +144,7 @@ func (s *session) decideRequest(principal auth.Principal, request any) error {
 	if err := principal.Authorize(request); err != nil || principal.IsRoot() {
 		return err
 	}
-	return s.decideLeaseRequest(principal, request)
+	return cmp.Or(s.server.checkUsersMatchKeys(request), s.decideLeaseRequest(principal, request))
 }
 
 // runAuthorized authorizes request, and calls run with a context that has the permit. It repeats

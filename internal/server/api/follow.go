@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -12,6 +13,7 @@ import (
 
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
 )
@@ -68,6 +70,18 @@ func (s *Server) readAuthDump(ctx context.Context) (buildFunction, error) {
 		change, err := changes.NewAuthChange(state.Dump())
 		return wrapperspb.Bytes(change.Value), err
 	}, nil
+}
+
+// checkUsersMatchKeys decides on a request of a user without the root role. It must follow the read of the auth state, and precede that of the keys.
+func (s *Server) checkUsersMatchKeys(request any) error {
+	switch request.(type) {
+	case *pb.RangeRequest, *pb.LeaseTimeToLiveRequest, mvcc.KeyRange:
+		if current := s.Executor.GetFollowStatus(); current.Phase.IsFollowing() && current.HasLaterUsers() {
+			return status.Errorf(codes.Unavailable, "levee: this standby has the users of revision %d and the keys of revision %d; only the root role can read until it has caught up",
+				current.UsersRevision, current.Revision)
+		}
+	}
+	return nil
 }
 
 func (s *Server) checkNotFollowing() error {

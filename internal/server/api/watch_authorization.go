@@ -66,7 +66,7 @@ func (a *watchAuthorizer) TakeRevocation() (isRevoked, needsCredentials bool) {
 
 // ReauthorizeWatch does not block, because the session has identified its caller for the first permit.
 func (a *watchAuthorizer) ReauthorizeWatch(keys mvcc.KeyRange) (denial string) {
-	if _, err := a.stream.session.authorizeIn(a.getAuthState(), func(principal auth.Principal) error { return principal.Authorize(keys) }); err != nil {
+	if _, err := a.stream.session.authorizeIn(a.getAuthState(), func(principal auth.Principal) error { return a.stream.session.decideRequest(principal, keys) }); err != nil {
 		return status.Convert(err).String()
 	}
 	return ""

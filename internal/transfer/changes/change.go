@@ -54,6 +54,8 @@ const (
 	// ConfirmLeases declares that the leases which the source has revoked up to Revision are removed. A promotion removes each lease whose last key
 	// a later revision may have deleted as a revoke, from the session's first ConfirmLeases on. It needs format version 5.
 	ConfirmLeases Kind = 16
+	// RestrictReads declares that the next SetAuth can have the users and roles of any revision up to Revision. It needs format version 5.
+	RestrictReads Kind = 17
 )
 
 // ErrMalformed reports data that does not follow the format.
@@ -181,7 +183,7 @@ func (b Batch) Compress() (compressed Batch, summary Summary, err error) {
 			summary.HasDelete = true
 		case change.Kind == SetLease || change.Kind == RemoveLease:
 			summary.LeaseExistence[change.Lease] = change.Kind == SetLease
-		case change.Kind == SetSourceHistory || change.Kind == ConfirmLeases:
+		case change.Kind == SetSourceHistory || change.Kind == ConfirmLeases || change.Kind == RestrictReads:
 			summary.NeedsFormat5 = true
 		case change.Kind == StageAuth:
 			summary.NeedsFormat5, summary.StagedAuthBytes = true, max(summary.StagedAuthBytes, change.Version+int64(len(change.Value)))
@@ -228,7 +230,7 @@ func (c *Change) hasValidFields() bool {
 		_, err := tenant.DecodeSettingsList(c.Value)
 		return err == nil
 	default:
-		return c.Kind >= Put && c.Kind <= ConfirmLeases
+		return c.Kind >= Put && c.Kind <= RestrictReads
 	}
 }
 

@@ -120,15 +120,22 @@ type Status struct {
 	CompleteMicroseconds uint64
 	// ReloadBaseRevision is zero, or the Revision at which the current phase Loading has followed the phase Streaming.
 	ReloadBaseRevision mvcc.Revision
+	// ConfirmedLeaseRevision is zero before the first ConfirmLeases, and then the highest of any, but at least 1.
+	ConfirmedLeaseRevision mvcc.Revision
+	// UsersRevision is that of the last RestrictReads.
+	UsersRevision mvcc.Revision
 }
 
-// format5FieldsSizeBytes is the size of the last three fields. The encoding omits them while all are zero, as they are before format version 5.
-const format5FieldsSizeBytes = 24
+// HasLaterUsers reports whether the users and roles may permit the read of a value that the source had removed before it permitted that.
+func (s Status) HasLaterUsers() bool { return s.Revision < s.UsersRevision }
+
+// format5FieldsSizeBytes is the size of the last five fields. The encoding omits them while all are zero, as they are before format version 5.
+const format5FieldsSizeBytes = 40
 
 // Encode returns the stored and transmitted form of s.
 func (s Status) Encode() []byte {
 	encoded := appendFixed(nil, s)
-	if s.SourceHistoryID == 0 && s.CompleteMicroseconds == 0 && s.ReloadBaseRevision == 0 {
+	if s.SourceHistoryID == 0 && s.CompleteMicroseconds == 0 && s.ReloadBaseRevision == 0 && s.ConfirmedLeaseRevision == 0 && s.UsersRevision == 0 {
 		return encoded[:len(encoded)-format5FieldsSizeBytes]
 	}
 	return encoded
@@ -176,6 +183,12 @@ func (s *Status) addChange(change Change, isRevisionOpen bool) (isValid bool) {
 		return true
 	case SetSourceHistory:
 		s.SourceHistoryID = uint64(change.Version)
+		return true
+	case ConfirmLeases:
+		s.ConfirmedLeaseRevision = max(s.ConfirmedLeaseRevision, change.Revision, 1)
+		return change.Revision <= s.Revision
+	case RestrictReads:
+		s.UsersRevision = change.Revision
 		return true
 	case StageKeys, StagePut:
 		s.StagedEnd++

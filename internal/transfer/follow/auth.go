@@ -134,5 +134,22 @@ func (c *copier) copyAuth(ctx context.Context, file *etcdfile.File) error {
 	if err != nil {
 		return err
 	}
+	if dump.IsEnabled {
+		if err := c.restrictReads(ctx, max(file.Revision, c.sourceUsersRevision)); err != nil {
+			return err
+		}
+	}
 	return c.batcher.AddChange(ctx, change)
+}
+
+// restrictReads lets only the root role read the target below usersRevision. A target below format version 5 records nothing.
+func (c *copier) restrictReads(ctx context.Context, usersRevision mvcc.Revision) error {
+	if c.batcher.RequestLimitBytes == 0 {
+		return nil
+	}
+	// A member publishes the users of a batch before its status, so the restriction needs an earlier batch.
+	if err := c.batcher.AddChange(ctx, changes.Change{Kind: changes.RestrictReads, Revision: usersRevision}); err != nil {
+		return err
+	}
+	return c.batcher.Flush(ctx)
 }

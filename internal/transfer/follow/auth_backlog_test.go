@@ -65,21 +65,67 @@ func TestStandbyGetsAGrantAfterTheBacklogThatPrecedesIt(t *testing.T) {
 	}
 }
 
+// startPairWithGrantAheadOfDeletion returns a standby without a follower, which has a grant to alice and lacks the earlier deletion of her key.
+func startPairWithGrantAheadOfDeletion(t *testing.T) *clusterPair {
+	p := startIndependentPairWithAuth(t)
+	p.target = membertest.StartCluster(t, 1, "--bcrypt-cost=4", "--max-request-bytes=50000")[0]
+	p.options.Target.Endpoints = []string{p.target.ClientURL}
+	require.NoError(t, getError(p.sourceClient.UserRevokeRole(t.Context(), "alice", "alice")))
+	require.NoError(t, getError(p.sourceClient.Put(t.Context(), "key", "secret")))
+	p.compactSource(putKey(t, p.sourceClient, "other"))
+	p.followUntil("following the source")
+	// The target refuses this Put, which ends the copy within the backlog.
+	putRandomValues(t, p.sourceClient, "large/", 1, 1)
+	require.NoError(t, getError(p.sourceClient.Delete(t.Context(), "key")))
+	require.NoError(t, getError(p.sourceClient.UserGrantRole(t.Context(), "alice", "alice")))
+	require.Error(t, getError(follow.Follow(t.Context(), p.options.Options)))
+	return p
+}
+
+// newChainedPair returns a new cluster whose source is the target of p.
+func (p *clusterPair) newChainedPair(flags ...string) *clusterPair {
+	chained := newClusterPair(p.t, p.target, membertest.StartCluster(p.t, 1, flags...)[0])
+	chained.options.Source, chained.options.Target.User, chained.options.Target.Password = p.options.Target, p.options.Target.User, p.options.Target.Password
+	return chained
+}
+
 func TestGrantShowsNoValueThatWasDeletedWhileNoFollowerRan(t *testing.T) {
 	t.Parallel()
+	p := startPairWithGrantAheadOfDeletion(t)
+	restartMember(p.target)
+	chained := p.newChainedPair("--bcrypt-cost=4")
+	chained.followUntil("following the source")
+	for _, standby := range []*membertest.Member{p.target, chained.target} {
+		connection := dialMember(t, standby)
+		value, err := readValue(t, connection, "alice")
+		require.Empty(t, value, "alice reads a value that was deleted before her grant")
+		require.ErrorContains(t, err, "only the root role can read")
+		value, err = readValue(t, connection, "root")
+		require.NoError(t, err)
+		require.Equal(t, "secret", value)
+	}
+}
+
+func TestUserReadsOnceTheStandbyHasReachedTheRevisionOfItsUsers(t *testing.T) {
+	t.Parallel()
+	p := startIndependentPairWithAuth(t)
+	p.followUntil("following the source")
+	require.NoError(t, getError(p.sourceClient.Put(t.Context(), "key", "public")))
+	require.NoError(t, getError(p.sourceClient.RoleAdd(t.Context(), "added")))
+	_, stop := startFollowing(t, p.options.Options, p.target)
+	defer stop()
+	connection := dialMember(t, p.target)
+	require.Eventually(t, func() bool {
+		value, _ := readValue(t, connection, "alice")
+		return value == "public"
+	}, time.Minute, 20*time.Millisecond)
+}
+
+func TestForcedPromotionShowsNoValueThatWasDeletedBeforeAGrant(t *testing.T) {
+	t.Parallel()
 	expectedfailure.Run(t, "alice reads a value that was deleted before her grant", func(t *testing.T) {
-		p := startIndependentPairWithAuth(t)
-		p.target = membertest.StartCluster(t, 1, "--bcrypt-cost=4", "--max-request-bytes=50000")[0]
-		p.options.Target.Endpoints = []string{p.target.ClientURL}
-		require.NoError(t, getError(p.sourceClient.UserRevokeRole(t.Context(), "alice", "alice")))
-		require.NoError(t, getError(p.sourceClient.Put(t.Context(), "key", "secret")))
-		p.compactSource(putKey(t, p.sourceClient, "other"))
-		p.followUntil("following the source")
-		// The target refuses this Put, which ends the copy within the backlog.
-		putRandomValues(t, p.sourceClient, "large/", 1, 1)
-		require.NoError(t, getError(p.sourceClient.Delete(t.Context(), "key")))
-		require.NoError(t, getError(p.sourceClient.UserGrantRole(t.Context(), "alice", "alice")))
-		require.Error(t, getError(follow.Follow(t.Context(), p.options.Options)))
+		p := startPairWithGrantAheadOfDeletion(t)
+		require.Contains(t, p.promoteTarget(), "check the recent grants")
 		value, _ := readValue(t, dialMember(t, p.target), "alice")
 		require.Empty(t, value, "alice reads a value that was deleted before her grant")
 	})

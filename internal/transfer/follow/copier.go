@@ -60,6 +60,8 @@ type copier struct {
 	// maxReloadCompaction is zero, or the revision up to which a reload compacts the target after each batch, to free its space.
 	maxReloadCompaction mvcc.Revision
 	nextRefreshTime     time.Time
+	// sourceUsersRevision is the source's changes.Status.UsersRevision after the last download, if the source is a standby.
+	sourceUsersRevision mvcc.Revision
 	// copiedTenants is the value of the session's last changes.SetTenants.
 	copiedTenants []byte
 	// snapshotTenants is nil, or the source's tenants, which its snapshot lacks.

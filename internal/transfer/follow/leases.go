@@ -31,7 +31,7 @@ type leaseCopier struct {
 	leases map[mvcc.LeaseID]copiedLease
 	// lastRecheckedID is where selectRecheckedLeases continues.
 	lastRecheckedID mvcc.LeaseID
-	// listedRevision is the target's at the session's last listing, and confirmedRevision that of its last changes.ConfirmLeases.
+	// The session's last listing reflects the revokes up to listedRevision, which the target had. confirmedRevision is that of its last changes.ConfirmLeases.
 	listedRevision, confirmedRevision mvcc.Revision
 	spooled                           *spooledLeases
 }
@@ -107,6 +107,10 @@ func (l *leaseCopier) addKey(ctx context.Context, keyValue *mvccpb.KeyValue) (er
 
 // copyLeases returns the source's revision. A removal waits until targetRevision includes the deletion of the lease's keys.
 func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revision) (sourceRevision mvcc.Revision, _ error) {
+	listedRevision, err := l.source.limitConfirmedRevision(ctx, targetRevision)
+	if err != nil {
+		return 0, err
+	}
 	listed, err := l.source.listLeases(ctx)
 	if err == nil {
 		sourceRevision, err = l.source.readRevision(ctx)
@@ -125,7 +129,7 @@ func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revisi
 			copiedIDs = append(copiedIDs, id)
 		}
 	}
-	confirmedRevision := targetRevision
+	confirmedRevision := listedRevision
 	for id, lease := range l.leases {
 		if !lease.isListed && lease.removalRevision == 0 {
 			lease = copiedLease{removalRevision: sourceRevision, existenceRevision: l.listedRevision, isAbsent: lease.isAbsent}
@@ -139,7 +143,7 @@ func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revisi
 			confirmedRevision = min(confirmedRevision, lease.existenceRevision)
 		}
 	}
-	if l.listedRevision = targetRevision; confirmedRevision > l.confirmedRevision {
+	if l.listedRevision = listedRevision; confirmedRevision > l.confirmedRevision {
 		if err := l.confirmLeases(ctx, confirmedRevision); err != nil {
 			return 0, err
 		}

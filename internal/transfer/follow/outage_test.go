@@ -1,12 +1,14 @@
 package follow_test
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"levee.example/levee/internal/tools/exposition"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
 )
@@ -57,6 +59,44 @@ func TestForcedPromotionHasAllOfARevokeOrNone(t *testing.T) {
 	require.Zero(t, p.readTargetTTL(revokedID))
 	require.EqualValues(t, 600, p.readTargetTTL(sharedID))
 	require.EqualValues(t, 600, p.readTargetTTL(keylessID))
+}
+
+func TestForcedPromotionOfAStandbysStandbyHasAllOfARevokeOrNone(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	revokedID, unlockedID := p.grantLeaseWithKeys(600, "lock"), p.grantLeaseWithKeys(600, "unlocked")
+	p.followUntil("following the source")
+	chained := p.newChainedPair()
+	chained.followUntil("following the source")
+	require.NoError(t, getError(p.sourceClient.Delete(t.Context(), "unlocked")))
+	confirmedRevision := putKey(t, p.sourceClient, "confirmed")
+	_, stop := startFollowing(t, p.options.Options, p.target)
+	p.waitForTargetStatus(func(status changes.Status) bool { return int64(status.ConfirmedLeaseRevision) >= confirmedRevision })
+	stop()
+	// The batch of the second standby must end before the revoke, because it is confirmed as a whole.
+	_, stop = startFollowing(t, chained.options.Options, chained.target)
+	chained.waitForTargetRevision(confirmedRevision)
+	stop()
+
+	resume := p.startPausedFollower()
+	require.NoError(t, getError(p.sourceClient.Revoke(t.Context(), revokedID)))
+	revision := p.stopSourceAfterSpooling()
+	resume()
+	p.waitForTargetRevision(revision)
+	_, stop = startFollowing(t, chained.options.Options, chained.target)
+	chained.waitForTargetRevision(revision)
+	// The first listing may have started earlier, and the third starts after the target has the result of the second.
+	countListings := func() float64 {
+		families, err := exposition.FetchFamilies(t.Context(), http.DefaultClient, p.target.ClientURL)
+		require.NoError(t, err)
+		return families.SumSeries("grpc_server_handled_total", "LeaseLeases")
+	}
+	expectedCount := countListings() + 3
+	require.Eventually(t, func() bool { return countListings() >= expectedCount }, time.Minute, 20*time.Millisecond)
+	stop()
+	chained.promoteTarget()
+	require.Zero(t, chained.readTargetTTL(revokedID))
+	require.EqualValues(t, 600, chained.readTargetTTL(unlockedID))
 }
 
 // restartTargetAndPromote shows that the promotion needs only the target's stored state.

@@ -52,6 +52,9 @@ func ForcePromotion(ctx context.Context, cluster Cluster, output io.Writer) (las
 			"any change of etcd's users or roles is lost, and so is any write after its alarm was disarmed", status.Revision)
 	case previous.Phase != changes.Promoted:
 		target.reporter.reportStepf("any write that the source has acknowledged after revision %d is lost", getSourceRevision(status))
+		if status.HasLaterUsers() {
+			target.reporter.reportStepf("the users and roles are those of revision %d, so they may permit the read of a value that the source had removed by then; check the recent grants", status.UsersRevision)
+		}
 	}
 	return getSourceRevision(status), nil
 }

@@ -58,6 +58,11 @@ func (c *copier) readSnapshot(ctx context.Context, read func(context.Context, sn
 	if err != nil {
 		return fmt.Errorf("download a snapshot: %w", err)
 	}
+	sourceStatus, err := c.source.readStandbyStatus(ctx)
+	if err != nil {
+		return err
+	}
+	c.sourceUsersRevision = sourceStatus.UsersRevision
 	return c.readSnapshotFile(ctx, path, read)
 }
 

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -49,6 +50,25 @@ func identifySource(ctx context.Context, c *connection) (*source, error) {
 		err = s.adoptHistoryID(ctx)
 	}
 	return s, err
+}
+
+// readStandbyStatus returns the zero Status unless the source follows another cluster.
+func (s *source) readStandbyStatus(ctx context.Context) (changes.Status, error) {
+	if !s.wasFollowing.Load() {
+		return changes.Status{}, nil
+	}
+	current, err := s.readStatus(ctx)
+	if err != nil || !current.Phase.IsFollowing() {
+		return changes.Status{}, err
+	}
+	return current, nil
+}
+
+// limitConfirmedRevision returns the highest revision up to limit whose revokes the source's next listing of leases reflects.
+// A standby lists a revoked lease until it has had its own changes.ConfirmLeases.
+func (s *source) limitConfirmedRevision(ctx context.Context, limit mvcc.Revision) (mvcc.Revision, error) {
+	current, err := s.readStandbyStatus(ctx)
+	return min(limit, cmp.Or(current.ConfirmedLeaseRevision, limit)), err
 }
 
 func (s *source) getClusterID() uint64 { return s.clusterID.Load() }

@@ -113,7 +113,7 @@ func (a *Applier) applyStateChange(writer *mvcc.Writer, change changes.Change) e
 			compacted = max(compacted, status.FirstCompleteRevision)
 		}
 		return writer.SetRevisions(change.Revision, compacted)
-	case changes.SetSourceHistory:
+	case changes.SetSourceHistory, changes.RestrictReads:
 		return nil // It changes only the status.
 	case changes.ConfirmLeases:
 		return a.confirmLeases(writer, change.Revision)

@@ -160,7 +160,7 @@ func (g requestGenerator) sendClientRequest() {
 
 func (g requestGenerator) drawChange(revision mvcc.Revision) changes.Change {
 	change := changes.Change{
-		Kind: changes.Kind(1 + g.IntN(int(changes.ConfirmLeases))), Revision: revision, CreateRevision: 1 + mvcc.Revision(g.Int64N(2)), Version: g.drawInteger(),
+		Kind: changes.Kind(1 + g.IntN(int(changes.RestrictReads))), Revision: revision, CreateRevision: 1 + mvcc.Revision(g.Int64N(2)), Version: g.drawInteger(),
 		TTLSeconds: g.drawInteger(), Lease: mvcc.LeaseID(g.drawInteger()), Key: g.drawBytes(), Value: g.drawBytes(), ValueSizeBytes: g.drawInteger(),
 	}
 	if g.IntN(8) == 0 {
