@@ -16,6 +16,8 @@ import (
 const (
 	// minDrainedConnectionAge limits the handshakes that the watches of a client without another endpoint cause.
 	minDrainedConnectionAge = 400 * time.Millisecond
+	// watchRequestTimeout limits the wait of a diverted watch for its first request. The stream of a client without a watch has none.
+	watchRequestTimeout = time.Second
 	// clientv3 opens a renewal stream every 500 ms, so reconnectionDelay lasts until it has tried five members and then the other cluster.
 	reconnectionDelay = 3 * time.Second
 	// maxReconnectionTime is the time from GOAWAY to the client's next connection preface.
@@ -64,7 +66,7 @@ func (r *repetitions) addCall(streamID uint32, now time.Duration, rule repetitio
 
 // divertCall runs on the reader. If it reports false, the handler answers call.
 func (c *connection) divertCall(call *grpccall.Call, streamID uint32, method *servedMethod) (isDiverted bool) {
-	if method.GetDiversionError == nil {
+	if method.GetDiversionError == nil || method.isDivertedByHandler() {
 		return false
 	}
 	refusal := method.GetDiversionError(call)
@@ -72,25 +74,47 @@ func (c *connection) divertCall(call *grpccall.Call, streamID uint32, method *se
 		return false
 	}
 	t := c.transport.Load()
-	age := time.Since(t.startTime)
 	if method.Kind == Unary {
 		rule := repetitionRule{memberCount: c.server.options.GetMemberCount(), allowsOtherCalls: t.isLocalReader.Load()}
-		if t.repetitions.addCall(streamID, age, rule) {
+		if t.repetitions.addCall(streamID, time.Since(t.startTime), rule) {
 			return false
 		}
 		call.Refuse(refusal)
 		c.recordRefusal()
 		return true
 	}
-	// After a status, each later attempt could reach this member again. After GOAWAY and REFUSED_STREAM, gRPC repeats a watch
-	// at once on another connection. It does not repeat a renewal stream, so this member stays unusable during the next attempts.
-	if method.isRenewal {
-		c.server.reconnections.expectConnection(c.RemoteAddr(), time.Now())
-	} else if age < minDrainedConnectionAge {
-		return false
-	}
+	// gRPC does not repeat a renewal stream, so this member stays unusable during the next attempts.
+	c.server.reconnections.expectConnection(c.RemoteAddr(), time.Now())
 	t.Drain()
 	return true
+}
+
+func (m *servedMethod) isDivertedByHandler() bool {
+	return m.GetDiversionError != nil && m.Kind != Unary && !m.isRenewal
+}
+
+// divertWatch precedes the handler, which answers s if the result is nil.
+func (s *Stream) divertWatch() (refusal error) {
+	if !s.method.isDivertedByHandler() || s.method.GetDiversionError(s) == nil {
+		return nil
+	}
+	// If a repeated stream ends before gRPC has written its request again, clientv3 gets io.EOF and ends its watches.
+	ctx, cancel := context.WithTimeout(s.Context(), watchRequestTimeout)
+	defer cancel()
+	isReadable := wait.NewSignal()
+	s.transport.GetStream().NotifyReadable(isReadable.Notify)
+	select {
+	case <-isReadable:
+	case <-ctx.Done():
+	}
+	t := s.connection.transport.Load()
+	if refusal = s.method.GetDiversionError(s); refusal == nil || time.Since(t.startTime) < minDrainedConnectionAge {
+		return nil
+	}
+	// After a status, each later attempt could reach this member again. After GOAWAY and REFUSED_STREAM, gRPC repeats a watch at once on another connection.
+	t.Drain()
+	s.Refuse()
+	return refusal
 }
 
 // expectedReconnections counts the connections that each host will open in place of drained ones. Unlike Stream.RedirectConnection,

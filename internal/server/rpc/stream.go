@@ -74,7 +74,9 @@ func (s *Stream) runHandler() {
 	if s.method.Kind == Bidirectional {
 		s.setRequestWindow()
 	}
-	if err := s.method.Handle(s); s.handleRequest == nil {
+	if refusal := s.divertWatch(); refusal != nil {
+		s.finishCall(refusal)
+	} else if err := s.method.Handle(s); s.handleRequest == nil {
 		s.finishCall(err)
 	} else {
 		s.handleRequests()

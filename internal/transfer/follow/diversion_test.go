@@ -3,7 +3,6 @@ package follow_test
 import (
 	"context"
 	"net"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -38,13 +37,16 @@ func waitForConnections(t *testing.T, connection *grpc.ClientConn, endpointCount
 func startLargeStandby(t *testing.T) (endpoints []string) {
 	source, target := membertest.StartCluster(t, 1), membertest.StartCluster(t, 5)
 	startScriptedSession(t, target[0]).endSnapshot()
-	for _, member := range target {
+	return append([]string{source[0].ClientURL}, waitForFollowingMembers(t, target)...)
+}
+
+// waitForFollowingMembers returns the endpoints of members, once each refuses clients.
+func waitForFollowingMembers(t *testing.T, members []*membertest.Member) (endpoints []string) {
+	for _, member := range members {
 		require.Eventually(t, func() bool {
 			_, err := pb.NewKVClient(dialMember(t, member)).Range(t.Context(), &pb.RangeRequest{Key: []byte("key")})
 			return err != nil && strings.Contains(err.Error(), "follows another one")
 		}, time.Minute, 10*time.Millisecond)
-	}
-	for _, member := range slices.Concat(source, target) {
 		endpoints = append(endpoints, member.ClientURL)
 	}
 	return endpoints
