@@ -59,10 +59,10 @@ type Authenticator struct {
 	// extensions is apart from tokens, so that those of a whole cluster evict no token that this member has seen.
 	extensions       *extensionTable
 	extensionTableID string
-	// hasLeaderExtensions is set by the first complete exchange. ShareExtensions closes each channel from exchangeRequests after an attempt.
-	hasLeaderExtensions atomic.Bool
-	exchangeRequests    chan chan struct{}
-	passwords           *cache[struct{}]
+	freshness        tableFreshness
+	// Each receiver from exchangeOffers starts or joins an attempt of ShareExtensions, which then closes the received channel.
+	exchangeOffers chan chan struct{}
+	passwords      *cache[struct{}]
 	// passwordSecret keys the digests in passwords.
 	passwordSecret []byte
 	bcryptQueue    *bcryptQueue
@@ -82,7 +82,7 @@ func NewAuthenticator(options Options) *Authenticator {
 		tokens:           newCache[verifiedToken](options.CacheBytes * 3 / 4),
 		extensions:       newExtensionTable(options.CacheBytes / 8),
 		extensionTableID: rand.Text(),
-		exchangeRequests: make(chan chan struct{}),
+		exchangeOffers:   make(chan chan struct{}),
 		passwords:        newCache[struct{}](options.CacheBytes / 8),
 		passwordSecret:   []byte(rand.Text()),
 		bcryptQueue:      newBcryptQueue(),

@@ -4,7 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"time"
+
+	"levee.example/levee/internal/auth"
+	"levee.example/levee/internal/base/wait"
 )
 
 // A use extends a simple token on all members. Each member periodically sends the changes of its extensionTable to the leader, and receives
@@ -18,7 +22,9 @@ const (
 	// maxExchangeInterval also applies to a member with nothing to report. exchangesPerLifetime shortens it for short lifetimes.
 	maxExchangeInterval  = time.Second
 	exchangesPerLifetime = 16
-	fetchTimeout         = 2 * time.Second
+	// fetchTimeout includes the time for which a new leader collects extensions.
+	fetchTimeout       = 4 * time.Second
+	fetchRetryInterval = 100 * time.Millisecond
 )
 
 // tokenExtension says that the token whose tokenID is Digest is valid until ExpiryTime.
@@ -33,6 +39,8 @@ type extensionExchange struct {
 	TableID    string           `json:"table_id"`
 	Sequence   uint64           `json:"sequence"`
 	Extensions []tokenExtension `json:"extensions"`
+	// IsOutdated is set in a response while the leader may lack extensions of other members.
+	IsOutdated bool `json:"is_outdated,omitempty"`
 }
 
 // reportUse records an extension, if the expiry time that the other members know is too early.
@@ -72,7 +80,7 @@ func (a *Authenticator) HandleExtensionCall(_ context.Context, encoded []byte) (
 	if request.TableID != a.extensionTableID {
 		request.Sequence = 0
 	}
-	response := extensionExchange{TableID: a.extensionTableID}
+	response := extensionExchange{TableID: a.extensionTableID, IsOutdated: !a.freshness.recordLeaderCall(time.Now(), a.getMaxTableAge())}
 	response.Extensions, response.Sequence = a.listExtensions(request.Sequence)
 	return json.Marshal(response)
 }
@@ -80,40 +88,68 @@ func (a *Authenticator) HandleExtensionCall(_ context.Context, encoded []byte) (
 // ShareExtensions exchanges extensions with the leader while isAuthEnabled, until ctx ends. A leader before release 0.5.0 refuses the calls.
 func (a *Authenticator) ShareExtensions(ctx context.Context, isAuthEnabled func() bool, callLeader func(context.Context, []byte) ([]byte, error)) {
 	var progress exchangeProgress
-	lifetime := a.options.Tokens.getIdleLifetime()
-	for lifetime > 0 {
-		var done chan struct{}
+	for a.options.Tokens.getIdleLifetime() > 0 {
+		done := make(chan struct{})
 		select {
-		case <-time.After(min(maxExchangeInterval, lifetime/exchangesPerLifetime)):
-		case done = <-a.exchangeRequests:
+		case <-time.After(a.getExchangeInterval()):
+		case a.exchangeOffers <- done:
+			for hasCaller := true; hasCaller; {
+				select {
+				case a.exchangeOffers <- done:
+				default:
+					hasCaller = false
+				}
+			}
 		case <-ctx.Done():
 			return
 		}
 		for hasMore := isAuthEnabled(); hasMore && ctx.Err() == nil; {
 			hasMore = a.exchangeExtensions(ctx, &progress, callLeader)
 		}
-		if done != nil {
-			close(done)
-		}
+		close(done)
 	}
 }
 
-// MayLackExtensions reports whether this process has yet to receive the leader's extensions, and so can reject a valid token.
-func (a *Authenticator) MayLackExtensions() bool {
-	return a.options.Tokens.isSimple && !a.hasLeaderExtensions.Load()
+func (a *Authenticator) getExchangeInterval() time.Duration {
+	return min(maxExchangeInterval, a.options.Tokens.getIdleLifetime()/exchangesPerLifetime)
 }
 
-// FetchExtensions makes ShareExtensions attempt an exchange at once, and waits at most fetchTimeout for its end.
-func (a *Authenticator) FetchExtensions(ctx context.Context) {
+// getMaxTableAge returns the time after an exchange for which the extensionTable may reject a token.
+func (a *Authenticator) getMaxTableAge() time.Duration { return 2 * a.getExchangeInterval() }
+
+// HasExtensibleToken reports whether caller has a simple token that is valid apart from its expiry time.
+func (a *Authenticator) HasExtensibleToken(state *auth.State, caller Caller) bool {
+	values := getCredentials(caller)
+	if !a.options.Tokens.isSimple || len(values) == 0 {
+		return false
+	}
+	_, _, err := a.options.Tokens.verifyToken(strings.TrimPrefix(values[0], "Bearer "), state, a.options.GetClusterID(), time.Now().Add(time.Hour))
+	return err == nil
+}
+
+// FetchExtensions reports whether this member has the recent extensions of the whole cluster. If necessary,
+// it makes ShareExtensions attempt an exchange at once, which it repeats for at most fetchTimeout if shouldRetry.
+func (a *Authenticator) FetchExtensions(ctx context.Context, shouldRetry bool) (isCurrent bool) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	done := make(chan struct{})
-	select {
-	case a.exchangeRequests <- done:
-	case <-ctx.Done():
+	minExchangeTime := time.Now().Add(-a.getMaxTableAge())
+	for isRetry := false; !a.freshness.hasExchangedSince(minExchangeTime); isRetry = true {
+		if isRetry && (!shouldRetry || wait.SleepFor(ctx, fetchRetryInterval) != nil) {
+			return false
+		}
+		a.requestExchange(ctx)
 	}
+	return true
+}
+
+// requestExchange returns after the next attempt of ShareExtensions, which concurrent callers share.
+func (a *Authenticator) requestExchange(ctx context.Context) {
 	select {
-	case <-done:
+	case done := <-a.exchangeOffers:
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
 	case <-ctx.Done():
 	}
 }
@@ -126,6 +162,7 @@ type exchangeProgress struct {
 
 // exchangeExtensions leaves progress unchanged after a failure.
 func (a *Authenticator) exchangeExtensions(ctx context.Context, progress *exchangeProgress, callLeader func(context.Context, []byte) ([]byte, error)) (hasMore bool) {
+	startTime := time.Now()
 	extensions, sentSequence := a.listExtensions(progress.sentSequence)
 	encoded, err := json.Marshal(extensionExchange{TableID: progress.leaderTableID, Sequence: progress.receivedSequence, Extensions: extensions})
 	if err == nil {
@@ -141,8 +178,8 @@ func (a *Authenticator) exchangeExtensions(ctx context.Context, progress *exchan
 		sentSequence = 0
 	}
 	*progress = exchangeProgress{leaderTableID: response.TableID, sentSequence: sentSequence, receivedSequence: response.Sequence}
-	if len(response.Extensions) < maxExtensionCount {
-		a.hasLeaderExtensions.Store(true)
+	if len(response.Extensions) < maxExtensionCount && !response.IsOutdated {
+		a.freshness.recordExchange(startTime)
 	}
 	return isNewLeader || max(len(extensions), len(response.Extensions)) == maxExtensionCount
 }

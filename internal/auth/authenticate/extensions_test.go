@@ -151,3 +151,69 @@ func TestExtensionsOfTwoBusyMembersReachAThird(t *testing.T) {
 		require.LessOrEqual(t, members[2].GetSizeBytes(), int64(cacheBytes))
 	})
 }
+
+// exchangeAll repeats the exchange of member with leader as ShareExtensions does.
+func exchangeAll(t *testing.T, member, leader *Authenticator, progress *exchangeProgress) {
+	for hasMore := true; hasMore; {
+		hasMore = member.exchangeExtensions(t.Context(), progress, leader.HandleExtensionCall)
+	}
+}
+
+func TestMemberAndANewLeaderExchangeAllExtensions(t *testing.T) {
+	t.Parallel()
+	member, firstLeader, secondLeader := newTestAuthenticator(t, "simple"), newTestAuthenticator(t, "simple"), newTestAuthenticator(t, "simple")
+	expiryTime := time.Now().Add(time.Hour)
+	memberID, firstLeaderID, secondLeaderID := tokenID{1}, tokenID{2}, tokenID{3}
+	member.extensions.extendToken(memberID, expiryTime)
+	firstLeader.extensions.extendToken(firstLeaderID, expiryTime)
+	secondLeader.extensions.extendToken(secondLeaderID, expiryTime)
+	var progress exchangeProgress
+	for _, leader := range []*Authenticator{firstLeader, firstLeader, secondLeader} {
+		exchangeAll(t, member, leader, &progress)
+	}
+	for _, id := range []tokenID{memberID, firstLeaderID, secondLeaderID} {
+		require.True(t, expiryTime.Equal(secondLeader.extensions.getExpiryTime(id)), "the new leader lacks token %d", id[0])
+		require.True(t, expiryTime.Equal(member.extensions.getExpiryTime(id)), "the member lacks token %d", id[0])
+	}
+}
+
+func TestReturnedMemberFetchesExtensionsBeforeItRejectsAToken(t *testing.T) {
+	t.Parallel()
+	for name, returnsAsLeader := range map[string]bool{"follower": false, "leader": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				busy, returned := newTestAuthenticator(t, "simple"), newTestAuthenticator(t, "simple")
+				var leader atomic.Pointer[Authenticator]
+				var isAbsent atomic.Bool
+				leader.Store(busy)
+				for _, member := range []*Authenticator{busy, returned} {
+					go member.ShareExtensions(t.Context(), func() bool { return true }, func(ctx context.Context, request []byte) ([]byte, error) {
+						if member == returned && isAbsent.Load() {
+							return nil, errors.New("the leader is unreachable")
+						}
+						return leader.Load().HandleExtensionCall(ctx, request)
+					})
+				}
+				state, caller := auth.NewState().AddTokenKey(busy.issuer.Load().processKey), testCaller{"token": {issueToken(t, busy, alice)}}
+				require.True(t, returned.FetchExtensions(t.Context(), true))
+				isAbsent.Store(true)
+				for range 10 {
+					time.Sleep(10*time.Second + time.Millisecond)
+					_, err := busy.Identify(state, caller)
+					require.NoError(t, err)
+				}
+				require.True(t, returned.HasExtensibleToken(state, caller))
+				require.False(t, returned.HasExtensibleToken(auth.NewState(), caller))
+				require.False(t, returned.FetchExtensions(t.Context(), true), "no exchange has succeeded")
+
+				if isAbsent.Store(false); returnsAsLeader {
+					leader.Store(returned)
+				}
+				require.True(t, returned.FetchExtensions(t.Context(), true))
+				identity, err := returned.Identify(state, caller)
+				require.NoError(t, err)
+				require.Equal(t, alice, identity)
+			})
+		})
+	}
+}

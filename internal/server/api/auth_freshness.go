@@ -32,6 +32,7 @@ var (
 	// clientv3 would repeat a backup forever after Unavailable.
 	errBackupAuthStateIncomplete = status.Error(codes.FailedPrecondition, incompleteAuthStateMessage)
 	errPermissionsUnconfirmed    = status.Error(codes.Unavailable, "levee: this member cannot confirm that the user's permissions are current; use another member")
+	errTokenExpiryUnconfirmed    = status.Error(codes.Unavailable, "levee: this member cannot confirm that the token has expired on the others; use another member")
 )
 
 // UnresolvedAuth describes the changes of Auth that follow a member's stored commit index. Its previous process may

@@ -47,13 +47,7 @@ func (s *session) authorize(decide func(auth.Principal) error) (auth.Permit, err
 	if err := s.server.waitForCompleteAuthState(s.caller.Context()); err != nil {
 		return auth.Permit{}, err
 	}
-	mayLackExtensions := s.server.Authenticator.MayLackExtensions()
-	permit, err := s.authorizeWithCatchUp(decide, s.catchUp)
-	if mayLackExtensions && errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
-		s.server.Authenticator.FetchExtensions(s.caller.Context())
-		return s.authorizeIn(s.server.getDecidingAuthState(), decide)
-	}
-	return permit, err
+	return s.authorizeWithCatchUp(decide, s.catchUp)
 }
 
 func (s *session) authorizeWithCatchUp(decide func(auth.Principal) error, catchUp func(context.Context) error) (auth.Permit, error) {
@@ -67,9 +61,34 @@ func (s *session) authorizeWithCatchUp(decide func(auth.Principal) error, catchU
 		return permit, err
 	}
 	if current := s.server.getDecidingAuthState(); current != state || errors.Is(denial, rpctypes.ErrGRPCPermissionDenied) {
-		return s.authorizeIn(current, decide)
+		permit, denial = s.authorizeIn(current, decide)
+	}
+	if errors.Is(denial, rpctypes.ErrGRPCInvalidAuthToken) && !s.isIdentified() && s.server.hasLeader() {
+		return s.authorizeExpiredToken(decide)
 	}
 	return permit, denial
+}
+
+// authorizeExpiredToken rejects a simple token only if no other member has extended it.
+func (s *session) authorizeExpiredToken(decide func(auth.Principal) error) (auth.Permit, error) {
+	server := s.server
+	if !server.Authenticator.HasExtensibleToken(server.getDecidingAuthState(), s.caller) {
+		return auth.Permit{}, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	// A leader of an earlier release refuses every exchange.
+	isExchangeSupported := server.Store.GetFormat() >= version.Format5
+	isCurrent := server.Authenticator.FetchExtensions(s.caller.Context(), isExchangeSupported)
+	permit, err := s.authorizeIn(server.getDecidingAuthState(), decide)
+	if err != nil && !s.isIdentified() && !isCurrent && isExchangeSupported {
+		return permit, errTokenExpiryUnconfirmed
+	}
+	return permit, err
+}
+
+func (s *session) isIdentified() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.identity != (auth.Identity{})
 }
 
 func (s *session) authorizeIn(state *auth.State, decide func(auth.Principal) error) (auth.Permit, error) {
@@ -101,10 +120,7 @@ func (s *session) identifyCaller(state *auth.State) (_ auth.Identity, err error)
 
 // extendToken precedes each request. identifyCaller extends the token only for the first one, and a client needs it again when its stream breaks.
 func (s *session) extendToken(state *auth.State) {
-	s.mutex.Lock()
-	isIdentified := s.identity != (auth.Identity{})
-	s.mutex.Unlock()
-	if isIdentified && state.IsEnabled() {
+	if s.isIdentified() && state.IsEnabled() {
 		s.server.Authenticator.ExtendToken(state, s.caller)
 	}
 }
