@@ -10,14 +10,14 @@
 
 - A watch gets GOAWAY and REFUSED_STREAM, which gRPC repeats elsewhere.
 - After a renewal stream, the member also withholds its preface from that host's next connection for 3 s, so the round robin skips it.
-- `Authenticate` is refused, unless the client repeats nothing else, and so has no other endpoint.
+- `Authenticate` is refused, unless the client repeats nothing else, and so has no other endpoint. A pause of 0.5 s restarts that count, unless falling timeouts show that the attempts have one deadline. Without that exception, the fault matrix saw logins on a standby fail on an overloaded machine.
 - Half of the calls with an invalid token are refused instead, so that both kinds of client make progress.
 
 **Failed attempts.** GOAWAY alone still expired 16 to 24 of 40 leases: gRPC does not repeat clientv3's renewal stream, and the next read realigns the round robin. Refusing every `Authenticate` would lock `etcdctl --user` out of a standby. Refusing all connections would do that to every tool.
 
 **Cost.** A new renewal stream can be late by 0.5 s for each member of the other cluster. A login on a standby takes about 0.5 s. Another connection from the same host can get the delay of 3 s instead.
 
-**Tests.** `TestClientOfBothClustersUsesTheOneThatServes` and `TestRenewalsOfAClientOfBothClustersReachTheOneThatServes` in `follow`.
+**Tests.** `TestClientOfBothClustersUsesTheOneThatServes`, `TestStalledClientLogsInOnAStandby` and `TestRenewalsOfAClientOfBothClustersReachTheOneThatServes` in `follow`.
 
 ## Open
 
@@ -27,7 +27,7 @@ The tester of this fix found three remainders, and the fault matrix a fourth. Ea
 |---|---|---|
 | A lease with a TTL of 2 s, or a `DialTimeout` of 1 s, ends before its first renewal | clientv3 waits 0.5 s after each refused stream. An attempt also diverted `LeaseGrant` like a renewal stream. The test then lost 2 of 240 leases instead of 16 of 80, because a grant that reaches the source first removes no member from the round robin. It was dropped: it does nothing for a stream that reopens, and each grant would drain connections | `TestClientsOfBothClustersKeepTheirLeasesWithShortTimeouts` |
 | A watch with the standby's token ends with `invalid auth token` | The source refuses it, and may be etcd. To the standby, a client that cannot reach the source equals one that lists only the standby, which needs its token. An attempt made a Levee source end such a stream with `Unavailable`. The test passed, but a client with a fixed invalid token then got no error, and opened 112 streams in 10 s. etcd cannot be changed in that way | `TestWatchOfAClientOfBothClustersOutlivesTheTokenOfTheStandby` |
-| A login on a standby fails on an overloaded machine | The fault matrix with Auth found it. A pause of 0.5 s restarts the count of a client's repetitions, and clientv3 makes only 100 attempts. Not attempted | `TestStalledClientLogsInOnAStandby` |
+| A login without a deadline fails on a standby of an overloaded machine | Pauses restart its count, and clientv3 makes only 100 attempts. Counting across them would give the standby's token to a client of both clusters that opens watches in bursts, whose logins have no deadline either | `TestStalledClientWithoutADialTimeoutLogsInOnAStandby` |
 | `GetStream` fails | clientv3 never repeats it, and gRPC does so only once. The attempt below failed | `TestRangeStreamsOfAClientOfBothClustersReachTheOneThatServes` |
 
 The last attempt diverted `RangeStream` like a watch. These are the failures in 20 calls, with one endpoint of the source:

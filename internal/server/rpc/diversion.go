@@ -25,7 +25,7 @@ const (
 	diversionPollInterval = 20 * time.Millisecond
 	maxExpectedHostCount  = 4096
 	// A client has no other endpoint if it makes only one unary call, at least minRepetitionCount times in at least minRepetitionDuration,
-	// and never pauses for maxRepetitionInterval. clientv3 makes 100 attempts, and pauses for 25 ms after a majority of its endpoints.
+	// and pauses for maxRepetitionInterval only between attempts with one deadline. clientv3 makes 100 attempts, and pauses for 25 ms after a majority of its endpoints.
 	minRepetitionCount    = 16
 	minRepetitionDuration = 300 * time.Millisecond
 	maxRepetitionInterval = 500 * time.Millisecond
@@ -38,6 +38,8 @@ type repetitions struct {
 	count, lastStreamID uint32
 	// The times are ages of the connection.
 	firstTime, lastTime time.Duration
+	// commonTimeout is that of the last call. It is 0 once a call has had none, or a longer one than its predecessor, and so another deadline.
+	commonTimeout time.Duration
 }
 
 // repetitionRule says which repetitions show that a client has no other endpoint.
@@ -55,12 +57,21 @@ func (r repetitionRule) getMinCount() uint32 {
 func (s *Stream) MarkLocalReader() { s.connection.transport.Load().isLocalReader.Store(true) }
 
 // addCall reports whether the client has shown that it has no other endpoint.
-func (r *repetitions) addCall(streamID uint32, now time.Duration, rule repetitionRule) (isOnlyEndpoint bool) {
+func (r *repetitions) addCall(streamID uint32, now, timeout time.Duration, rule repetitionRule) (isOnlyEndpoint bool) {
+	isPaused, hasSameDeadline := now-r.lastTime >= maxRepetitionInterval, timeout > 0 && timeout < r.commonTimeout
+	switch {
 	// The streams of a client have odd IDs.
-	if r.count == 0 || streamID != r.lastStreamID+2 && !rule.allowsOtherCalls || now-r.lastTime >= maxRepetitionInterval {
-		*r = repetitions{firstTime: now}
+	case r.count == 0, streamID != r.lastStreamID+2 && !rule.allowsOtherCalls, isPaused && !hasSameDeadline:
+		*r = repetitions{count: 1, firstTime: now, commonTimeout: timeout}
+	case isPaused:
+		// This does not count, because a client with other endpoints can make separate calls with one context.
+	default:
+		r.count++
 	}
-	r.count, r.lastStreamID, r.lastTime = r.count+1, streamID, now
+	if timeout > r.commonTimeout {
+		timeout = 0
+	}
+	r.lastStreamID, r.lastTime, r.commonTimeout = streamID, now, timeout
 	return r.count >= rule.getMinCount() && now-r.firstTime >= minRepetitionDuration
 }
 
@@ -76,7 +87,7 @@ func (c *connection) divertCall(call *grpccall.Call, streamID uint32, method *se
 	t := c.transport.Load()
 	if method.Kind == Unary {
 		rule := repetitionRule{memberCount: c.server.options.GetMemberCount(), allowsOtherCalls: t.isLocalReader.Load()}
-		if t.repetitions.addCall(streamID, time.Since(t.startTime), rule) {
+		if t.repetitions.addCall(streamID, time.Since(t.startTime), call.GetTimeout(), rule) {
 			return false
 		}
 		call.Refuse(refusal)

@@ -24,7 +24,7 @@ func TestOnlyUninterruptedRepetitionsShowThatAClientHasNoOtherEndpoint(t *testin
 		var r repetitions
 		answeredCount := 0
 		for index := range uint32(100) {
-			if r.addCall(1+index*c.streamIDStep, time.Duration(index)*c.interval, repetitionRule{memberCount: 3}) {
+			if r.addCall(1+index*c.streamIDStep, time.Duration(index)*c.interval, 0, repetitionRule{memberCount: 3}) {
 				answeredCount++
 			}
 		}
@@ -38,7 +38,7 @@ func TestLoginSucceedsWithinHalfOfItsAttemptsInAClusterOfAnySize(t *testing.T) {
 		var r repetitions
 		isAnswered := false
 		for index := range uint32(50 / memberCount) {
-			isAnswered = r.addCall(1+2*index, time.Duration(index)*100*time.Millisecond, repetitionRule{memberCount: memberCount})
+			isAnswered = r.addCall(1+2*index, time.Duration(index)*100*time.Millisecond, 0, repetitionRule{memberCount: memberCount})
 		}
 		require.True(t, isAnswered, "%d members", memberCount)
 	}
@@ -56,4 +56,31 @@ func TestOnlyAsManyConnectionsOfAHostAreDelayedAsWereDrained(t *testing.T) {
 	e.expectConnection(drained, now)
 	require.False(t, e.takeConnection(sameHost, now.Add(2*maxReconnectionTime)))
 	require.Empty(t, e.byHost)
+}
+
+func TestRepetitionsSpanPausesOnlyWithOneDeadline(t *testing.T) {
+	t.Parallel()
+	getRemainingTime := func(now time.Duration) time.Duration { return time.Hour - now }
+	for name, c := range map[string]struct {
+		burstCallCount uint32
+		getTimeout     func(now time.Duration) time.Duration
+		isOnlyEndpoint bool
+	}{
+		"stalled attempts":        {5, getRemainingTime, true},
+		"logins with one context": {1, getRemainingTime, false},
+		"no deadline":             {5, func(time.Duration) time.Duration { return 0 }, false},
+		"equal timeouts":          {5, func(time.Duration) time.Duration { return time.Minute }, false},
+		"varying timeouts":        {5, func(now time.Duration) time.Duration { return time.Minute - now%(70*time.Millisecond) }, false},
+	} {
+		var r repetitions
+		var now time.Duration
+		isAnswered := false
+		for index := range uint32(100) {
+			if now += 25 * time.Millisecond; index%c.burstCallCount == 0 {
+				now += maxRepetitionInterval
+			}
+			isAnswered = r.addCall(1+2*index, now, c.getTimeout(now), repetitionRule{memberCount: 3}) || isAnswered
+		}
+		require.Equal(t, c.isOnlyEndpoint, isAnswered, name)
+	}
 }

@@ -121,22 +121,30 @@ func TestWatchOfAClientOfBothClustersOutlivesTheTokenOfTheStandby(t *testing.T) 
 	})
 }
 
-// The member counts the attempts of a client that has no other endpoint, and starts again after a pause of 0.5 s.
+// logInWithStalls pauses for longer than 0.5 s before every 15th attempt. dialTimeout is the timeout of the login.
+func logInWithStalls(t *testing.T, dialTimeout time.Duration) {
+	attemptCount := 0
+	delayAttempt := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoker grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if attemptCount++; attemptCount%15 == 0 {
+			time.Sleep(600 * time.Millisecond)
+		}
+		return invoker(ctx, method, request, response, connection, options...)
+	}
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints: []string{startPairWithAuth(t).target.ClientURL}, Username: "root", Password: "password", DialTimeout: dialTimeout, Logger: zap.NewNop(),
+		DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(delayAttempt)},
+	})
+	require.NoError(t, err)
+	require.NoError(t, client.Close())
+}
+
 func TestStalledClientLogsInOnAStandby(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "there is no connection available", func(t *testing.T) {
-		attemptCount := 0
-		delayAttempt := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoker grpc.UnaryInvoker, options ...grpc.CallOption) error {
-			if attemptCount++; attemptCount%15 == 0 {
-				time.Sleep(600 * time.Millisecond)
-			}
-			return invoker(ctx, method, request, response, connection, options...)
-		}
-		client, err := clientv3.New(clientv3.Config{
-			Endpoints: []string{startPairWithAuth(t).target.ClientURL}, Username: "root", Password: "password", DialTimeout: time.Minute, Logger: zap.NewNop(),
-			DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(delayAttempt)},
-		})
-		require.NoError(t, err)
-		require.NoError(t, client.Close())
-	})
+	logInWithStalls(t, time.Minute)
+}
+
+// Without a deadline, the attempts after a pause equal the logins that precede the watches of a client of both clusters.
+func TestStalledClientWithoutADialTimeoutLogsInOnAStandby(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "there is no connection available", func(t *testing.T) { logInWithStalls(t, 0) })
 }

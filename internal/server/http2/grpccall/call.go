@@ -102,6 +102,9 @@ func (c *Call) TryAbortWithStatus(err error) bool {
 	return c.stream.TryAbortWithHeaders(encodeTrailersOnly(http.StatusOK, c.request.contentType, result), http2.EncodeHeaders(appendStatusFields(nil, result)...))
 }
 
+// GetTimeout returns the time that remained until the deadline when the client sent the call, or 0 if it has none.
+func (c *Call) GetTimeout() time.Duration { return c.request.timeout }
+
 // Context ends at the call's deadline, a reset, the end of the connection, Interrupt or Finish.
 func (c *Call) Context() context.Context { return c.ctx }
 
