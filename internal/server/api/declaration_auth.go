@@ -85,6 +85,10 @@ func (s *session) authorizeDeclaration(request *http.Request) (auth.Permit, erro
 		return auth.Permit{}, err
 	}
 	if server.hasLeader() {
+		// This denies the call even if the leader has no quorum.
+		if _, err := s.authorizeRequest(request); err != nil {
+			return auth.Permit{}, err
+		}
 		if server.confirmAuthState(request.Context()) == nil {
 			return s.authorizeRequest(request)
 		} else if server.hasLeader() {
@@ -95,6 +99,10 @@ func (s *session) authorizeDeclaration(request *http.Request) (auth.Permit, erro
 	if logged == nil {
 		return auth.Permit{}, errAuthStateIncomplete
 	}
+	// An earlier check may have identified the caller in the state of another history.
+	s.mutex.Lock()
+	s.identity = auth.Identity{}
+	s.mutex.Unlock()
 	permit, err := s.authorizeIn(logged.state, func(principal auth.Principal) error { return principal.Authorize(request) })
 	if err != nil {
 		return permit, err
