@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"levee.example/levee/internal/auth"
-	"levee.example/levee/internal/base/wait"
 )
 
 // A use extends a simple token on all members. Each member periodically sends the changes of its extensionTable to the leader, and receives
@@ -133,11 +132,16 @@ func (a *Authenticator) FetchExtensions(ctx context.Context, shouldRetry bool) (
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	minExchangeTime := time.Now().Add(-a.getMaxTableAge())
-	for isRetry := false; !a.freshness.hasExchangedSince(minExchangeTime); isRetry = true {
-		if isRetry && (!shouldRetry || wait.SleepFor(ctx, fetchRetryInterval) != nil) {
+	for !a.freshness.hasExchangedSince(minExchangeTime) {
+		a.requestExchange(ctx)
+		if isCurrent = a.freshness.hasExchangedSince(minExchangeTime); isCurrent || !shouldRetry {
+			return isCurrent
+		}
+		select {
+		case <-time.After(fetchRetryInterval):
+		case <-ctx.Done():
 			return false
 		}
-		a.requestExchange(ctx)
 	}
 	return true
 }

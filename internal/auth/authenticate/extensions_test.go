@@ -217,3 +217,24 @@ func TestReturnedMemberFetchesExtensionsBeforeItRejectsAToken(t *testing.T) {
 		})
 	}
 }
+
+func TestExchangesEndIfTheTablesOverflow(t *testing.T) {
+	t.Parallel()
+	members, startTime := make([]*Authenticator, 3), time.Now().Add(time.Hour)
+	for index := range members {
+		members[index] = newTestAuthenticator(t, "simple")
+		members[index].extensions = newExtensionTable(32 << 10)
+		for number := range 2000 {
+			key := sha256.Sum256(fmt.Append(nil, index, number))
+			members[index].extensions.extendToken(tokenID(key[:]), startTime.Add(time.Duration(number/100)))
+		}
+	}
+	progress := make([]exchangeProgress, len(members))
+	runRound := func() (leaderSequence uint64) {
+		for index, member := range members {
+			exchangeAll(t, member, members[0], &progress[index])
+		}
+		return members[0].extensions.lastSequence
+	}
+	require.Equal(t, runRound(), runRound(), "the members send each other dropped extensions")
+}
