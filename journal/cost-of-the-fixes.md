@@ -57,3 +57,18 @@ Every run was valid and had no failed write. In each, all 400 watchers were evic
 | 6 | 5378fb6 | 53.4 | 49.3 | 35, 51 | 104 | 1,533 | 3521284993623285622 |
 
 On this quiet host the fixes cost nothing in the storm: the medians are 53.7 and 52.7 s. In the 20 s after the load, two of three runs of 5378fb6 had a write p99 above 100 ms, and no run of 0.4.0. That was not diagnosed.
+
+## At a09086b
+
+`plain` by the first method. Every run was valid and had no failed write.
+
+| Run | Commit | Storm, s | Lists only, s | Write p99 before and in the storm, ms | Watch lag p99, ms | Memory, MiB | Steal, cores | Seed |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 8d1d636 | 60.9 | 56.5 | 111, 111 | 122 | 1,514 | 1.9 | 6459302100056394388 |
+| 2 | a09086b | 52.8 | 49.6 | 50, 80 | 91 | 1,503 | 0.2 | 3724823335863524649 |
+| 3 | 8d1d636 | 57.8 | 53.7 | 36, 75 | 90 | 1,509 | 0.4 | 6403444870079898898 |
+| 4 | a09086b | 54.6 | 50.7 | 38, 54 | 69 | 1,525 | 0.1 | 6202519101197003833 |
+| 5 | 8d1d636 | 54.0 | 50.4 | 16, 61 | 70 | 1,526 | 0.3 | 16700183954898494260 |
+| 6 | a09086b | 51.8 | 48.1 | 129, 58 | 67 | 1,511 | 0.1 | 15443559817480577768 |
+
+The medians are 57.8 and 52.8 s. That shows no cost. It shows no gain either, because each run of 0.4.0 had more steal.

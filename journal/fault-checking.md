@@ -197,6 +197,11 @@ The three members of a majority lost power about 0.6 s apart, and all five withi
 
 The manual's figures for power loss were recorded at commit 403e7e3.
 
+## Release 0.5.0
+
+`verify --members 5 --learners 3 --extra-writers 400 --duration 20m` passed at d4eaf64 with seed 511229, on a machine that other programs saturated.
+Its 67 rounds had 145 faults, 7,770,709 acknowledged writes, 138 installed snapshots and no violation. Memory peaked at 95 MiB.
+
 ## False alarms on etcd
 
 Three runs of 60 s (3 and 5 members, 125,000 acknowledged writes, 18 snapshots) gave one kind of report. After it installs a
