@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/server/member/membertest"
 )
 
 const divergenceText = "history does not continue the copied one"
@@ -72,6 +74,29 @@ func TestReloadRefusesAnEtcdThatWentBackWithoutATrace(t *testing.T) {
 	m.rollBackSource(false)
 	m.advanceSourceIndex()
 	m.requireRefusalAfterCompaction("--assume-source-had-revision=3")
+}
+
+// A member that kept running can lack the target's last writes, so only a majority proves that etcd has not gone back.
+func TestReloadNeedsAMajorityOfEtcdThatKeptRunning(t *testing.T) {
+	t.Parallel()
+	for restartCount, expectedKey := range map[int]string{1: "updated=new", 2: "updated=old"} {
+		t.Run(fmt.Sprint(restartCount, "_restarted"), func(t *testing.T) {
+			t.Parallel()
+			source, target := startProcessCluster(t, "etcd", 3, "--heartbeat-interval=50", "--election-timeout=500"), membertest.StartCluster(t, 1)[0]
+			// The command finds the other members at their advertised URLs.
+			m := etcdMigration{migrator: newMigrator(t, membertest.BuildBinary(t), source.endpoints[:1], []string{target.ClientURL}),
+				source: source, target: target, sourceClient: source.members[0].NewClient(), targetClient: target.NewClient()}
+			m.putSourceKeys("old", "updated")
+			m.startUntil("following the source").kill()
+			require.NoError(t, getError(m.sourceClient.Compact(t.Context(), m.putSourceKeys("new", "updated", "updated"))))
+			for index := 1; index <= restartCount; index++ {
+				source.restartMember(index)
+				source.members[index].WaitUntilReady()
+			}
+			m.startUntil("--assume-source-had-revision|following the source")
+			require.Equal(t, []string{expectedKey}, m.readTargetKeys())
+		})
+	}
 }
 
 func TestReloadFromARestartedEtcdNeedsTheOperatorsAssumption(t *testing.T) {

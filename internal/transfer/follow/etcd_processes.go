@@ -19,23 +19,58 @@ import (
 )
 
 // This file proves that etcd has not gone back since the target's last comparison with it. A restore or an old copy of a disk
-// needs new processes, and a member that keeps running answers no linearizable read from another history. The Raft term is no
+// needs new processes, and a member that keeps running answers no linearizable read from a history without its committed entries.
+// One such member can lack the entries that the target has copied, so the proof needs a majority of the voters. The Raft term is no
 // such proof, because a cluster that has gone back uses its terms again.
 
 const (
 	// maxMetricsBytes limits what is read of a member's metrics.
 	maxMetricsBytes = 16 << 20
-	// slowMemberTimeout is how long readEtcdProcesses waits for the other members after the first answer.
+	// slowMemberTimeout is how long readEndpointProcesses waits for the other members after the first answer.
 	slowMemberTimeout = time.Second
 	// processCheckCount allows for elections and lost connections before a refusal.
 	processCheckCount = 3
 )
 
-// readEtcdProcesses returns the member ID and the start time of each process that answers a linearizable read at an endpoint. It returns nil for Levee.
-func (s *source) readEtcdProcesses(ctx context.Context) []string {
+// readEtcdProcesses has an element for each voter: its result of readEndpointProcesses, or "". It returns nil for Levee, and if no process answers.
+func (s *source) readEtcdProcesses(ctx context.Context) (voterProcesses []string) {
 	if s.isLevee {
 		return nil
 	}
+	allMembers, members, err := s.connectToAllMembers(ctx)
+	if err != nil {
+		return nil
+	}
+	defer allMembers.close()
+	processes := allMembers.readEndpointProcesses(ctx)
+	for _, member := range members {
+		if member.IsLearner || len(processes) == 0 {
+			continue
+		}
+		voterProcess := ""
+		for _, process := range processes {
+			if strings.Contains(process, fmt.Sprintf(`server_id="%x"`, member.ID)) {
+				voterProcess = process
+			}
+		}
+		voterProcesses = append(voterProcesses, voterProcess)
+	}
+	return voterProcesses
+}
+
+// hasMajorityKeptRunning compares two results of readEtcdProcesses. It requires a majority of both, because the voters can have changed.
+func hasMajorityKeptRunning(recorded, current []string) bool {
+	runningCount := 0
+	for _, process := range current {
+		if process != "" && slices.Contains(recorded, process) {
+			runningCount++
+		}
+	}
+	return runningCount > max(len(recorded), len(current))/2
+}
+
+// readEndpointProcesses returns the member ID and the start time of each process that answers a linearizable read at an endpoint.
+func (s *source) readEndpointProcesses(ctx context.Context) []string {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	processes, tlsConfig := make([]string, len(s.clients)), s.getCurrentTLS()
@@ -71,7 +106,7 @@ func parseEtcdProcess(response *http.Response) (string, error) {
 	return strings.Join(values, " "), lines.Err()
 }
 
-// getProcessesPath returns the file that has a line for each process of etcd whose history the target has.
+// getProcessesPath returns the file that has a line for each voter of the etcd whose history the target has.
 func (m *migration) getProcessesPath() string {
 	return filepath.Join(m.workDirectory, fmt.Sprintf("levee-migrate-%016x-processes", m.targetClusterID))
 }
@@ -108,13 +143,13 @@ func (c *copier) checkEtcdKeptRunning(ctx context.Context) error {
 			return err
 		}
 		current = c.source.readEtcdProcesses(ctx)
-		if slices.ContainsFunc(strings.Split(string(recorded), "\n"), func(process string) bool { return slices.Contains(current, process) }) {
+		if hasMajorityKeptRunning(strings.Split(string(recorded), "\n"), current) {
 			return nil
 		} else if err := wait.SleepFor(ctx, slowMemberTimeout); err != nil {
 			return err
 		}
 	}
-	cause := "every member that answers at --source-endpoints has restarted since the last comparison"
+	cause := "at least half of its voters have restarted since the last comparison, or do not answer at --source-endpoints or their advertised URLs"
 	switch {
 	case len(current) == 0:
 		cause = "no member reports its start time in /metrics at --source-endpoints"
