@@ -2,6 +2,7 @@ package member_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -44,7 +45,8 @@ func TestStartingMemberAnswersProbes(t *testing.T) {
 
 func TestCallsThatRequireALeaderWaitForAnElection(t *testing.T) {
 	t.Parallel()
-	members := membertest.StartCluster(t, 2, "--heartbeat-interval=200", "--election-timeout=2000")
+	const electionTimeout = 2 * time.Second
+	members := membertest.StartCluster(t, 2, "--heartbeat-interval=200", fmt.Sprint("--election-timeout=", electionTimeout.Milliseconds()))
 	if status := getStatus(t, members[0]); status.Leader == status.Header.MemberId {
 		slices.Reverse(members)
 	}
@@ -65,15 +67,22 @@ func TestCallsThatRequireALeaderWaitForAnElection(t *testing.T) {
 		return stream
 	}
 
-	stopLeader()
-	stream := openWatch()
-	leader.Start()
-	response, err := stream.Recv()
-	require.NoError(t, err)
-	require.True(t, response.Created)
+	// The watch waits for three election timeouts. On a busy disk, the start alone can take longer, and that attempt shows nothing.
+	for deadline := time.Now().Add(testTimeout); ; follower.WaitUntilReady() {
+		stopLeader()
+		stopTime, stream := time.Now(), openWatch()
+		leader.Start()
+		startDuration := time.Since(stopTime)
+		response, err := stream.Recv()
+		if err == nil || startDuration < electionTimeout || time.Now().After(deadline) {
+			require.NoError(t, err, "the start took %s", startDuration)
+			require.True(t, response.Created)
+			break
+		}
+	}
 
 	stopLeader()
-	_, err = openWatch().Recv()
+	_, err := openWatch().Recv()
 	require.ErrorIs(t, err, rpctypes.ErrGRPCNoLeader)
 
 	leader.Start()
