@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"crypto/x509"
+	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -15,15 +17,32 @@ import (
 	"levee.example/levee/internal/transfer/follow"
 )
 
+func createCertificate(t *testing.T) transport.TLSInfo {
+	files, err := transport.SelfCert(zap.NewNop(), t.TempDir(), []string{"127.0.0.1:0"}, 1, x509.ExtKeyUsageClientAuth)
+	require.NoError(t, err)
+	// The result of SelfCert would skip the verification.
+	return transport.TLSInfo{CertFile: files.CertFile, KeyFile: files.KeyFile, TrustedCAFile: files.CertFile}
+}
+
+func TestAuthoritiesCanComeFromAPipe(t *testing.T) {
+	t.Parallel()
+	files, member := createCertificate(t), membertest.New(t, "member")
+	member.RequireTLS(files)
+	membertest.StartMembers([]*membertest.Member{member})
+	authority, err := os.ReadFile(files.TrustedCAFile)
+	require.NoError(t, err)
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, reader.Close()) }()
+	_, err = writer.Write(authority)
+	require.NoError(t, errors.Join(err, writer.Close()))
+	_, err = runCommand(t, "migrate", "fence", "--endpoints", member.ClientURL, "--cert", files.CertFile, "--key", files.KeyFile, "--cacert", fmt.Sprintf("/dev/fd/%d", reader.Fd()))
+	require.NoError(t, err)
+}
+
 func TestNewConnectionsTrustAReplacedAuthority(t *testing.T) {
 	t.Parallel()
-	createCertificate := func() transport.TLSInfo {
-		files, err := transport.SelfCert(zap.NewNop(), t.TempDir(), []string{"127.0.0.1:0"}, 1, x509.ExtKeyUsageClientAuth)
-		require.NoError(t, err)
-		// The result of SelfCert would skip the verification.
-		return transport.TLSInfo{CertFile: files.CertFile, KeyFile: files.KeyFile, TrustedCAFile: files.CertFile}
-	}
-	memberFiles, clientFiles := createCertificate(), createCertificate()
+	memberFiles, clientFiles := createCertificate(t), createCertificate(t)
 	clientFiles.CertFile, clientFiles.KeyFile = memberFiles.CertFile, memberFiles.KeyFile
 	member := membertest.New(t, "member")
 	member.RequireTLS(memberFiles)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -38,8 +39,16 @@ func addMigrationFlags(command *cobra.Command) *migrationFlags {
 	return m
 }
 
+// getTLSReloader returns nil if the authorities come from a pipe, which can be read only once.
+func getTLSReloader(files transport.TLSInfo) func() (*tls.Config, error) {
+	if info, err := os.Stat(files.TrustedCAFile); err == nil && !info.Mode().IsRegular() {
+		return nil
+	}
+	return files.ClientConfig
+}
+
 func (c *connectionFlags) resolveCluster() (cluster follow.Cluster, err error) {
-	cluster.ReloadTLS = c.resolveFiles().ClientConfig
+	cluster.ReloadTLS = getTLSReloader(c.resolveFiles())
 	if cluster.Endpoints, cluster.TLS, err = c.resolveEndpoints(); err == nil {
 		cluster.User, cluster.Password, err = c.resolveCredentials()
 	}
@@ -50,7 +59,7 @@ func (m *migrationFlags) resolveSource() (source follow.Cluster, err error) {
 	if m.sourceEndpoints == "" {
 		return source, errors.New("--source-endpoints is required")
 	}
-	source.ReloadTLS = m.sourceFiles.ClientConfig
+	source.ReloadTLS = getTLSReloader(m.sourceFiles)
 	if source.TLS, err = m.sourceFiles.ClientConfig(); err != nil {
 		return source, fmt.Errorf("load --source-cacert, --source-cert and --source-key: %w", err)
 	}
