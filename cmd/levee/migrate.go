@@ -144,7 +144,7 @@ func newMigrateUnfenceCommand() *cobra.Command {
 		Short: "Make the source of a cutover serve again after its target is lost",
 		Long: "Make the source of a cutover serve again after its target is lost for good. Writes that the target has accepted are lost.\n\n" +
 			"The target is not asked, so keep it from starting again, and make sure that no stop command is pending.\n" +
-			"If the target runs, use `levee migrate abort`.",
+			"If the target runs, use `levee migrate abort`. Each of --endpoints must answer as a member of the fenced cluster.",
 		Example: "  levee migrate unfence --endpoints source-1:2379,source-2:2379",
 	}, follow.UnfenceCluster, "The fence is removed at revision %d.\n")
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,6 +19,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/transfer/follow"
 )
 
 // errCredentialsRefused is no gRPC status, so clientv3 does not repeat the stream that returns it.
@@ -30,6 +33,30 @@ type snapshotEndpoint struct {
 	loginErr      error
 	// followStatus is nil if the member has not answered, and zero for etcd.
 	followStatus *changes.Status
+}
+
+// selectSnapshotEndpoints returns the endpoints of the cluster that follow.SelectCluster selects, and prints why it omits others to log.
+func selectSnapshotEndpoints(ctx context.Context, cluster follow.Cluster, allowsStale bool, log io.Writer) ([]string, error) {
+	if len(cluster.Endpoints) == 1 {
+		return cluster.Endpoints, nil
+	}
+	selection := follow.SelectCluster(ctx, cluster, catchUpTimeout)
+	// A member without a majority cannot be identified.
+	if allowsStale && len(selection.Endpoints) == 0 {
+		return cluster.Endpoints, nil
+	} else if err := selection.CheckUnambiguous(); err != nil {
+		return nil, fmt.Errorf("select a cluster for the backup (without a majority, use --allow-stale): %w", err)
+	}
+	if selection.ProbeErr != nil {
+		_, _ = fmt.Fprintln(log, selection.ProbeErr)
+	}
+	if !selection.HasLatestWrites() {
+		_, _ = fmt.Fprintf(log, "No cluster that serves has answered, and %s can lack acknowledged writes.\n", selection.DescribeCluster())
+		if allowsStale {
+			return slices.Concat(selection.UnidentifiedEndpoints, selection.Endpoints), nil
+		}
+	}
+	return selection.Endpoints, nil
 }
 
 // inspectEndpoint connects to the only member of config. etcd takes Levee's form of a password for a token, and logs it, so it gets a token instead.
@@ -50,7 +77,8 @@ func inspectEndpoint(ctx context.Context, config clientv3.Config, credentials cr
 	if status.Code(err) == codes.Unimplemented {
 		endpoint.followStatus = &changes.Status{}
 		endpoint.authorization, endpoint.loginErr = requestToken(ctx, client.ActiveConnection(), credentials)
-	} else if err != nil && endpoint.authorization != "" && isCredentialsError(err) {
+	} else if err != nil && endpoint.authorization != "" && status.Code(err) != codes.Unavailable {
+		// A call without credentials gets the errors of the certificate's user.
 		endpoint.followStatus, _ = readFollowStatus(endpoint.addAuthorization(ctx), client.ActiveConnection())
 	}
 	return endpoint, nil

@@ -38,7 +38,7 @@ func newSnapshotSaveCommand() *cobra.Command {
 		Long: "Take a backup from one member, and verify it.\n\n" +
 			"The backup has every write that was acknowledged before the command started. The command fails if the\n" +
 			"member cannot confirm that with a majority, unless --allow-stale is given.\n\n" +
-			"The endpoints are tried in order, until one gives a valid backup. A standby is used only if no other cluster answers.\n" +
+			"The endpoints are tried in order, until one gives a valid backup. A standby, or the source of a cutover,\nis used only if no other cluster answers.\n" +
 			"If FILE is -, the backup is verified in $TMPDIR, and then written to standard output.",
 		Example: `  levee snapshot save backup.db --endpoints http://192.0.2.1:2379,http://192.0.2.2:2379
 
@@ -51,16 +51,20 @@ func newSnapshotSaveCommand() *cobra.Command {
 	allowsStale := flags.Bool("allow-stale", false, "Accept the data of a member without a majority, which may lack acknowledged writes")
 	format := addOutputFormatFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		urls, tlsConfig, err := connection.resolveEndpoints()
+		cluster, err := connection.resolveCluster()
 		if err != nil {
 			return err
 		}
 		ctx := command.Context()
+		urls, err := selectSnapshotEndpoints(ctx, cluster, *allowsStale, command.ErrOrStderr())
+		if err != nil {
+			return err
+		}
 		if *allowsStale {
 			ctx = metadata.AppendToOutgoingContext(ctx, api.AllowStaleBackupKey, "true")
 		}
 		client := clientv3.Config{
-			Endpoints: urls, TLS: tlsConfig, DialKeepAliveTime: keepaliveInterval, DialKeepAliveTimeout: keepaliveInterval,
+			Endpoints: urls, TLS: cluster.TLS, DialKeepAliveTime: keepaliveInterval, DialKeepAliveTimeout: keepaliveInterval,
 			DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(disableWaitForReady, stopRetriesAfterRefusal), snapshot.LimitDownloadStalls(snapshot.DownloadStallTimeout)},
 		}
 		if arguments[0] == "-" {
@@ -76,38 +80,22 @@ func newSnapshotSaveCommand() *cobra.Command {
 }
 
 // saveFirstValidBackup tries each of client.Endpoints, and prints the progress and the failures to log.
-// It tries the members of a standby last, and only if no other cluster has answered, because they can lack acknowledged writes.
 func saveFirstValidBackup(ctx context.Context, client clientv3.Config, credentials credentialFlags, path string, log io.Writer) (status snapshot.Status, err error) {
-	tryEndpoint := func(endpoint snapshotEndpoint) (isFinal bool) {
+	for _, url := range client.Endpoints {
 		if err != nil {
 			_, _ = fmt.Fprintf(log, "Trying the next endpoint after an error: %v\n", err)
 		}
-		client.Endpoints = []string{endpoint.url}
-		if status, err = saveVerifiedBackup(endpoint.addAuthorization(ctx), client, path, newProgressPrinter(log)); err != nil {
-			err = fmt.Errorf("save a backup of %s to %s: %w", endpoint.url, path, errors.Join(endpoint.loginErr, err))
-		}
-		return err == nil || ctx.Err() != nil
-	}
-	var standbys []snapshotEndpoint
-	hasOtherCluster := false
-	for _, url := range client.Endpoints {
 		client.Endpoints = []string{url}
-		switch endpoint, inspectionErr := inspectEndpoint(ctx, client, credentials); {
-		case inspectionErr != nil:
+		endpoint, inspectionErr := inspectEndpoint(ctx, client, credentials)
+		if inspectionErr != nil {
 			return status, inspectionErr
-		case endpoint.isStandby():
-			standbys = append(standbys, endpoint)
-		case tryEndpoint(endpoint):
-			return status, err
-		case endpoint.followStatus != nil:
-			hasOtherCluster = true
+		} else if endpoint.isStandby() {
+			_, _ = fmt.Fprintln(log, endpoint.describeStandby())
 		}
-	}
-	for _, endpoint := range standbys {
-		_, _ = fmt.Fprintln(log, endpoint.describeStandby())
-		if hasOtherCluster {
-			return status, fmt.Errorf("%w; to back up the standby, list only its members in --endpoints", err)
-		} else if tryEndpoint(endpoint) {
+		if status, err = saveVerifiedBackup(endpoint.addAuthorization(ctx), client, path, newProgressPrinter(log)); err == nil {
+			return status, nil
+		}
+		if err = fmt.Errorf("save a backup of %s to %s: %w", endpoint.url, path, errors.Join(endpoint.loginErr, err)); ctx.Err() != nil {
 			break
 		}
 	}

@@ -23,6 +23,7 @@ type simulatedEtcd struct {
 	pb.UnimplementedAuthServer
 	pb.UnimplementedKVServer
 	pb.UnimplementedMaintenanceServer
+	address  string
 	database []byte
 	isCutOff atomic.Bool
 	// readRevision is that of a Range, which a load balancer can send to another member.
@@ -77,7 +78,7 @@ func startSimulatedEtcd(t *testing.T, password string) (member *simulatedEtcd, p
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	member, server := &simulatedEtcd{database: database, password: password}, grpc.NewServer()
+	member, server := &simulatedEtcd{address: listener.Addr().String(), database: database, password: password}, grpc.NewServer()
 	pb.RegisterAuthServer(server, member)
 	pb.RegisterKVServer(server, member)
 	pb.RegisterMaintenanceServer(server, member)

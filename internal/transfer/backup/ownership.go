@@ -66,6 +66,12 @@ func (r *recorder) checkSuccession(ctx context.Context, archive *catalog, last, 
 	if newest := archive.getNewestSnapshot(); newest.firstIndex >= last.ChainIndex {
 		archived = max(archived, newest.Revision)
 	}
+	// The source may return, and an archive that has moved to its standby would miss its writes whenever the copy stops.
+	if followedID, err := r.reader.ReadFollowedClusterID(ctx); err != nil {
+		return err
+	} else if followedID != 0 && followedID == last.ClusterID && followedID != open.ClusterID && (r.hasWrittenHead || revision < archived) {
+		return fmt.Errorf("the archive's cluster %x does not answer, and cluster %x at revision %d is its standby", followedID, open.ClusterID, revision)
+	}
 	if revision < archived && !open.isRollbackOf(last) {
 		// A cluster that was restored with its revisions skips the later ones only at its first write.
 		if isSkipped, err := r.reader.IsRevisionSkipped(ctx, archived); err != nil {

@@ -133,17 +133,16 @@ func (f fence) checkEnforced(ctx context.Context) error {
 
 // FenceCluster raises a fence that belongs to no session, and returns the cluster's last revision.
 func FenceCluster(ctx context.Context, cluster Cluster, output io.Writer) (mvcc.Revision, error) {
-	c, err := openConnection(sourceRole, cluster, &reporter{output: output})
+	selection := SelectCluster(ctx, cluster, connectTimeout)
+	c, err := selection.openConnection(cluster, output)
 	if err != nil {
 		return 0, err
 	}
 	defer c.close()
 	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
-	if identified, err := identifySource(ctx, c); err != nil {
-		return 0, err
-	} else if identified.wasFollowing.Load() {
-		return 0, errors.New("--endpoints names a standby, whose source would keep accepting writes: list only the members of the cluster that serves")
+	if !selection.HasLatestWrites() {
+		return 0, fmt.Errorf("--endpoints names %s, so another cluster can keep accepting writes: list only the members of the cluster that serves", selection.DescribeCluster())
 	}
 	response, err := c.sendAlarmRequest(ctx, pb.AlarmRequest_ACTIVATE, 0)
 	return mvcc.Revision(response.GetHeader().GetRevision()), err

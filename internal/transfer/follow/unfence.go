@@ -13,15 +13,16 @@ import (
 
 // UnfenceCluster removes every fence without the consent of its target, and returns the cluster's last revision. It keeps the alarms of damaged members.
 func UnfenceCluster(ctx context.Context, cluster Cluster, output io.Writer) (mvcc.Revision, error) {
-	c, err := openConnection(sourceRole, cluster, &reporter{output: output})
+	selection := SelectCluster(ctx, cluster, connectTimeout)
+	c, err := selection.openConnection(cluster, output)
 	if err != nil {
 		return 0, err
 	}
 	defer c.close()
 	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
-	if err := c.identifyCluster(ctx); err != nil {
-		return 0, err
+	if selection.ProbeErr != nil {
+		return 0, fmt.Errorf("an endpoint that does not answer can belong to the fence's target; list only the running members of the fenced cluster in --endpoints: %w", selection.ProbeErr)
 	}
 	listed, err := c.sendAlarmRequest(ctx, pb.AlarmRequest_GET, 0)
 	if err != nil {
