@@ -73,7 +73,7 @@ func newCopier(m *migration, status changes.Status) *copier {
 	c.fence = m.newFence(status.Session)
 	c.copiedRevision.raiseRevision(status.Revision)
 	c.batcher.SendBatch = c.sendBatch
-	c.leases = &leaseCopier{source: m.source, batcher: &c.batcher, leases: map[mvcc.LeaseID]copiedLease{}, spooled: &spooledLeases{}}
+	c.leases = &leaseCopier{source: m.source, target: m.target, batcher: &c.batcher, leases: map[mvcc.LeaseID]copiedLease{}, spooled: &spooledLeases{}}
 	return c
 }
 
@@ -188,6 +188,9 @@ func (c *copier) endWatchedRevisions(ctx context.Context, revision mvcc.Revision
 	if revision > c.lastRevision && !c.source.isLevee {
 		return fmt.Errorf("the source's watch has omitted revisions %d to %d", c.lastRevision+1, revision)
 	}
+	if err := c.copySpooledListing(ctx, revision); err != nil {
+		return err
+	}
 	return c.skipThrough(ctx, revision)
 }
 
@@ -240,6 +243,11 @@ func (c *copier) copyUntil(ctx context.Context, isDone func() bool) error {
 }
 
 func (c *copier) flushAndWait(ctx context.Context, timeout <-chan time.Time) error {
+	if !c.isRevisionOpen {
+		if err := c.copySpooledListing(ctx, c.lastRevision); err != nil {
+			return err
+		}
+	}
 	if err := c.batcher.Flush(ctx); err != nil {
 		return err
 	}
@@ -323,13 +331,18 @@ func (c *copier) refresh(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.nextRefreshTime = time.Now().Add(min(max(refreshInterval, refreshTimeDivisor*time.Since(startTime)), provisionalTTLSeconds*time.Second/2))
+	c.nextRefreshTime = time.Now().Add(getRefreshDelay(time.Since(startTime)))
 	if isFenced {
 		c.reporter.reportProgressf("at revision %d, lag unknown: the source has a CORRUPT alarm, so another cluster may accept the writes in its place; if so, start a new standby of that cluster", c.status.Revision)
 	} else {
 		c.reporter.reportProgressf("at revision %d, lag %d revisions, %d leases", c.status.Revision, sourceRevision-c.status.Revision, len(c.leases.leases))
 	}
 	return c.batcher.Flush(ctx)
+}
+
+// getRefreshDelay returns the time from the end of a listing of leases that took listingTime until the next.
+func getRefreshDelay(listingTime time.Duration) time.Duration {
+	return min(max(refreshInterval, refreshTimeDivisor*listingTime), provisionalTTLSeconds*time.Second/2)
 }
 
 func (c *copier) copyCompaction(ctx context.Context) error {

@@ -50,6 +50,7 @@ func startFeed(ctx context.Context, source *source, first mvcc.Revision, directo
 	f.ctx, f.fail = context.WithCancelCause(ctx)
 	f.addIntervalLocked(first, noLastRevision)
 	f.goroutines.Go(func() { leases.readUntilCanceled(f.ctx, source) })
+	f.goroutines.Go(func() { leases.listUntilCanceled(f.ctx, source) })
 	if !source.isLevee {
 		f.goroutines.Go(func() { f.fail(f.monitorLag()) })
 	}

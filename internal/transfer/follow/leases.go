@@ -26,6 +26,7 @@ const (
 // leaseCopier keeps the target's leases equal to the source's. The source has no events for leases, so it lists them.
 type leaseCopier struct {
 	source  *source
+	target  *connection
 	batcher *changes.Batcher
 	// leases has every lease of the target, including the changes in batcher.
 	leases map[mvcc.LeaseID]copiedLease
@@ -107,20 +108,17 @@ func (l *leaseCopier) addKey(ctx context.Context, keyValue *mvccpb.KeyValue) (er
 
 // copyLeases returns the source's revision. A removal waits until targetRevision includes the deletion of the lease's keys.
 func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revision) (sourceRevision mvcc.Revision, _ error) {
-	listedRevision, err := l.source.limitConfirmedRevision(ctx, targetRevision)
-	if err != nil {
-		return 0, err
-	}
-	listed, err := l.source.listLeases(ctx)
+	listing, err := l.source.readLeaseListing(ctx)
 	if err == nil {
 		sourceRevision, err = l.source.readRevision(ctx)
 	}
 	if err != nil {
 		return 0, err
 	}
+	l.spooled.replaceListing(listing)
+	listedRevision := min(listing.revision, targetRevision)
 	var copiedIDs, uncopiedIDs []mvcc.LeaseID
-	for _, status := range listed {
-		id := mvcc.LeaseID(status.ID)
+	for _, id := range listing.ids {
 		lease, exists := l.leases[id]
 		lease.removalRevision, lease.isListed, lease.isAbsent = 0, true, lease.isAbsent || !exists
 		if l.leases[id] = lease; !lease.isTTLCopied || l.source.mayBeProvisional(lease.ttlSeconds) {

@@ -74,6 +74,10 @@ func (c *copier) restoreReloadBase(ctx context.Context) error {
 	if err := c.leases.loadTargetLeases(ctx, c.target); err != nil {
 		return err
 	}
+	// The possible revokes of the base revision must outlast the changes.SetLease of addKey.
+	if err := c.leases.confirmLeases(ctx, 0); err != nil {
+		return err
+	}
 	revision, err := c.visitRestoringEvents(ctx, func(ctx context.Context, keyValue *mvccpb.KeyValue, isDelete bool) error {
 		if !isDelete {
 			if err := c.leases.addKey(ctx, keyValue); err != nil {

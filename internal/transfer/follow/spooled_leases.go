@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
@@ -21,6 +22,12 @@ type spooledLeases struct {
 
 	mutex  sync.Mutex
 	leases map[mvcc.LeaseID]spooledLease
+	// deletionRevision is that of the feed's last deletion, and coveredRevision is the last argument of removeThrough.
+	deletionRevision, coveredRevision mvcc.Revision
+	// listing is nil, or a listing that waits for the copier to reach its revision. The copier has used no later one.
+	listing *leaseListing
+	// copierListingCount is the number of calls of replaceListing.
+	copierListingCount uint64
 }
 
 type spooledLease struct {
@@ -39,6 +46,9 @@ func (s *spooledLeases) addResponse(response *pb.WatchResponse) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, event := range response.Events {
+		if event.Type == mvccpb.Event_DELETE {
+			s.deletionRevision = max(s.deletionRevision, mvcc.Revision(event.Kv.ModRevision))
+		}
 		id := mvcc.LeaseID(event.Kv.Lease)
 		if lease, exists := s.leases[id]; id != mvcc.NoLease && (exists || len(s.leases) < s.maxCount) {
 			lease.revision = max(lease.revision, mvcc.Revision(event.Kv.ModRevision))
@@ -58,6 +68,7 @@ func (s *spooledLeases) getTTL(id mvcc.LeaseID) int64 {
 func (s *spooledLeases) removeThrough(revision mvcc.Revision) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.coveredRevision = revision
 	maps.DeleteFunc(s.leases, func(_ mvcc.LeaseID, lease spooledLease) bool { return lease.revision <= revision })
 }
 

@@ -25,10 +25,12 @@ func (a *Applier) applyBatch(writer *mvcc.Writer, batch changes.Batch, position 
 		next.ReloadBaseRevision = 0
 	}
 	var possibleRevokes []mvcc.LeaseID
+	hasSetLease := false
 	// The end of a snapshot replaces all leases.
 	isStreaming := a.followStatus.Phase == changes.Streaming
 	err = batch.Visit(func(change changes.Change, valueOffset int) error {
 		if !change.IsEvent() {
+			hasSetLease = hasSetLease || change.Kind == changes.SetLease
 			isStreaming = change.Kind == changes.EndSnapshot || isStreaming && change.Kind != changes.BeginSnapshot
 			return a.applyStateChange(writer, change)
 		} else if isStreaming {
@@ -41,7 +43,10 @@ func (a *Applier) applyBatch(writer *mvcc.Writer, batch changes.Batch, position 
 		return a.applyEventChange(writer, change, position.Add(valueOffset))
 	})
 	writer.EndRevision()
-	if a.followStatus = next; err != nil {
+	if a.followStatus = next; err == nil && hasSetLease {
+		err = a.dropOutdatedRevokes(writer)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return nil, a.queuePossibleRevokes(writer, possibleRevokes)

@@ -99,6 +99,19 @@ func (a *Applier) queuePossibleRevokes(writer *mvcc.Writer, ids []mvcc.LeaseID) 
 	return queue.writeRecord(writer)
 }
 
+// dropOutdatedRevokes follows a changes.SetLease. A session that sends one before its first changes.ConfirmLeases replaces the leases
+// by those of a snapshot, or belongs to a command of release 0.4.0, whose listings confirm nothing. Both are newer than the queue.
+func (a *Applier) dropOutdatedRevokes(writer *mvcc.Writer) error {
+	queue, exists, err := readRevokeQueue(writer)
+	if !exists || err != nil || queue.Session == a.followStatus.Session {
+		return err
+	}
+	if err := queue.removeElements(writer, a.followStatus.Revision, nil); err != nil {
+		return err
+	}
+	return queue.writeRecord(writer)
+}
+
 func (a *Applier) confirmLeases(writer *mvcc.Writer, revision mvcc.Revision) error {
 	queue, _, err := readRevokeQueue(writer)
 	if err == nil {
