@@ -151,7 +151,7 @@ func (c *copier) start(ctx context.Context) error {
 	if err := cmp.Or(c.recordEtcdProcesses(), c.recordHistoryID(ctx)); err != nil {
 		return err
 	}
-	if err := c.leases.confirmLeases(ctx, 0); err != nil {
+	if err := cmp.Or(c.leases.confirmLeases(ctx, 0), c.leases.readTargetLimit(ctx)); err != nil {
 		return err
 	}
 	c.snapshotRevision = c.lastRevision
@@ -296,7 +296,7 @@ func (c *copier) adoptTargetFormat(ctx context.Context) (err error) {
 	if c.batcher.RequestLimitBytes, err = c.target.readRequestLimit(ctx); err != nil {
 		return err
 	}
-	if err := c.leases.confirmLeases(ctx, 0); err != nil {
+	if err := cmp.Or(c.leases.confirmLeases(ctx, 0), c.leases.readTargetLimit(ctx)); err != nil {
 		return err
 	}
 	return c.recordHistoryID(ctx)

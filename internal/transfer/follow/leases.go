@@ -30,6 +30,11 @@ type leaseCopier struct {
 	batcher *changes.Batcher
 	// leases has every lease of the target, including the changes in batcher.
 	leases map[mvcc.LeaseID]copiedLease
+	// storedCount is the number of leases without isAbsent. maxStoredCount is the target's limit, or zero if that is unknown or does not apply.
+	storedCount, maxStoredCount int
+	// putIDs has the leases of the Puts of putRevision, which may be open.
+	putRevision mvcc.Revision
+	putIDs      map[mvcc.LeaseID]bool
 	// lastRecheckedID is where selectRecheckedLeases continues.
 	lastRecheckedID mvcc.LeaseID
 	// The session's last listing reflects the revokes up to listedRevision, which the target had. confirmedRevision is that of its last changes.ConfirmLeases.
@@ -56,11 +61,15 @@ func (l *leaseCopier) loadTargetLeases(ctx context.Context, target *connection) 
 	for _, lease := range listed {
 		l.leases[mvcc.LeaseID(lease.ID)] = copiedLease{}
 	}
+	l.storedCount = len(l.leases)
 	return err
 }
 
 func (l *leaseCopier) setLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds int64) error {
-	previous := l.leases[id]
+	previous, exists := l.leases[id]
+	if !exists || previous.isAbsent {
+		l.storedCount++
+	}
 	if l.leases[id] = (copiedLease{ttlSeconds: ttlSeconds, isTTLCopied: true}); previous.ttlSeconds == ttlSeconds && ttlSeconds != 0 {
 		return nil
 	}
@@ -68,6 +77,9 @@ func (l *leaseCopier) setLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds 
 }
 
 func (l *leaseCopier) removeLease(ctx context.Context, id mvcc.LeaseID) error {
+	if !l.leases[id].isAbsent {
+		l.storedCount--
+	}
 	delete(l.leases, id)
 	return l.batcher.AddChange(ctx, changes.Change{Kind: changes.RemoveLease, Lease: id})
 }
@@ -98,7 +110,14 @@ func (l *leaseCopier) addKey(ctx context.Context, keyValue *mvccpb.KeyValue) (er
 	if id == mvcc.NoLease {
 		return nil
 	}
+	if revision := mvcc.Revision(keyValue.ModRevision); revision != l.putRevision || l.putIDs == nil {
+		l.putRevision, l.putIDs = revision, map[mvcc.LeaseID]bool{}
+	}
+	l.putIDs[id] = true
 	if lease, exists := l.leases[id]; !exists || lease.isAbsent {
+		if err := l.evictLeasesIfFull(ctx); err != nil {
+			return err
+		}
 		err = l.setLease(ctx, id, cmp.Or(l.spooled.getTTL(id), provisionalTTLSeconds))
 	}
 	// Any Put can belong to a later grant of the same ID.
@@ -146,7 +165,7 @@ func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revisi
 			return 0, err
 		}
 	}
-	if err := l.copyTTLs(ctx, append(uncopiedIDs, l.selectRecheckedLeases(copiedIDs)...)); err != nil {
+	if err := l.copyTTLs(ctx, append(uncopiedIDs, l.selectRecheckedLeases(copiedIDs)...), len(listing.ids)); err != nil {
 		return 0, err
 	}
 	l.spooled.removeThrough(targetRevision)
@@ -209,9 +228,13 @@ func (c *connection) readLeaseTTLs(ctx context.Context, ids []mvcc.LeaseID) ([]i
 	return ttlSeconds, group.Wait()
 }
 
-func (l *leaseCopier) copyTTLs(ctx context.Context, ids []mvcc.LeaseID) error {
+// copyTTLs leaves a lease to a later listing if the target has room for all listedCount leases only after the pending removals.
+func (l *leaseCopier) copyTTLs(ctx context.Context, ids []mvcc.LeaseID, listedCount int) error {
 	ttlSeconds, err := l.source.readLeaseTTLs(ctx, ids)
 	for index, id := range ids {
+		if l.leases[id].isAbsent && l.isFull() && listedCount <= l.maxStoredCount {
+			continue
+		}
 		// A lease that the source has removed since the listing has no TTL.
 		if err == nil && ttlSeconds[index] > 0 {
 			err = l.setLease(ctx, id, ttlSeconds[index])

@@ -65,7 +65,9 @@ func TestPromotionKeepsALeaseThatOutlivedItsSpooledDeletion(t *testing.T) {
 	resume()
 	p.waitForTargetRevision(revision)
 	// The last listing can follow revision, and its confirmation then needs another batch.
-	p.waitForTargetStatus(func(status changes.Status) bool { return int64(status.ConfirmedLeaseRevision) >= deletion.Header.Revision })
+	p.waitForTargetStatus(func(status changes.Status) bool {
+		return int64(status.ConfirmedLeaseRevision) >= deletion.Header.Revision
+	})
 	p.promoteTarget()
 	require.EqualValues(t, 600, p.readTargetTTL(unlockedID))
 	require.Zero(t, p.readTargetTTL(revokedID))

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -82,6 +83,13 @@ func (s *spooledLeases) replaceListing(listing *leaseListing) {
 	}
 }
 
+// getListing returns the waiting listing, or nil.
+func (s *spooledLeases) getListing() *leaseListing {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.listing
+}
+
 // takeListing removes and returns the waiting listing if its revision is at most maxRevision, and otherwise returns nil.
 func (s *spooledLeases) takeListing(maxRevision mvcc.Revision) (listing *leaseListing) {
 	s.mutex.Lock()
@@ -102,16 +110,16 @@ func (c *copier) copySpooledListing(ctx context.Context, completeRevision mvcc.R
 		return err
 	}
 	// An unlisted lease that still has a key loses it in a later revision, which makes it a possible revoke.
-	err := c.leases.removeKeylessLeases(ctx, func(id mvcc.LeaseID, _ copiedLease) bool { return !listing.hasLease(id) })
+	err := c.leases.removeKeylessLeases(ctx, math.MaxInt, func(id mvcc.LeaseID, _ copiedLease) bool { return !listing.hasLease(id) })
 	if err != nil || c.lastRevision <= c.leases.confirmedRevision {
 		return err
 	}
 	return c.leases.confirmLeases(ctx, c.lastRevision)
 }
 
-// removeKeylessLeases flushes batcher, and removes the selected leases that then have no key in the target.
+// removeKeylessLeases flushes batcher, and removes up to maxCount of the selected leases that then have no key in the target.
 // isSelected must exclude the leases of the open revision's Puts.
-func (l *leaseCopier) removeKeylessLeases(ctx context.Context, isSelected func(mvcc.LeaseID, copiedLease) bool) error {
+func (l *leaseCopier) removeKeylessLeases(ctx context.Context, maxCount int, isSelected func(mvcc.LeaseID, copiedLease) bool) error {
 	if err := l.batcher.Flush(ctx); err != nil {
 		return err
 	}
@@ -132,7 +140,8 @@ func (l *leaseCopier) removeKeylessLeases(ctx context.Context, isSelected func(m
 	}
 	err := group.Wait()
 	for index, id := range ids {
-		if err == nil && !hasKeys[index] {
+		if err == nil && !hasKeys[index] && maxCount > 0 {
+			maxCount--
 			err = l.removeLease(ctx, id)
 		}
 	}
