@@ -20,15 +20,21 @@ import (
 // dialBlockedClient returns a client whose unread response has blocked the server's writer.
 func dialBlockedClient(t *testing.T) (fixture, *rawClient, *connection) {
 	server := startServer(t, func(stream *Stream) error { return writeValue(stream, make([]byte, 64<<10), 10_000, nil) })
-	socket := server.dialTCP(t)
-	require.NoError(t, socket.(*net.TCPConn).SetReadBuffer(64<<10))
-	client := newUnreadClient(t, detachedWriter{socket})
-	require.NoError(t, client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 30}))
-	require.NoError(t, client.WriteWindowUpdate(0, 1<<30))
+	client := server.dialWithLargeWindows(t)
 	client.openStream()
 	accepted := server.waitForConnection(t)
 	accepted.waitUntilLocked(t, func() bool { return accepted.isWriteBlocked })
 	return server, client, accepted
+}
+
+// dialWithLargeWindows returns a client with large windows that does not read its socket.
+func (f fixture) dialWithLargeWindows(t *testing.T) *rawClient {
+	socket := f.dialTCP(t)
+	require.NoError(t, socket.(*net.TCPConn).SetReadBuffer(64<<10))
+	client := newUnreadClient(t, detachedWriter{socket})
+	require.NoError(t, client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 30}))
+	require.NoError(t, client.WriteWindowUpdate(0, 1<<30))
+	return client
 }
 
 // dialUnix connects through a new listener of the server.

@@ -58,7 +58,7 @@ func (s *Server) closeStalledConnections(usages []connectionUsage) {
 				s.endStalledHTTPCalls("drain_timeout", holder, calls)
 				continue
 			}
-			s.endStalledCalls("drain_timeout", holder, func(stream *Stream) bool {
+			s.endStalledCallsOrWrite("drain_timeout", holder, func(stream *Stream) bool {
 				return stream.isDrainingLocked() && stream.stall.duration >= drainTimeout
 			})
 			continue
@@ -89,15 +89,19 @@ func (s *Server) closeStalledConnections(usages []connectionUsage) {
 		isReclaimable := func(stream *Stream) bool {
 			return stream.hasStallTimedOutLocked() && s.canHoldMemory(stream.method, pool)
 		}
+		// A detached write keeps no other memory than this pool's.
+		isWritePool := pool == s.options.Plan.WriteBuffers
 		for index, holder := range poolHolders {
 			_, poolHolders[index].heldBytes = holder.connection.selectReclaimableHTTPCalls(pool)
-			if streams, isWriteBlocked := holder.connection.selectStreams(isReclaimable); isWriteBlocked || len(streams) > 0 {
+			if streams, isWriteBlocked := holder.connection.selectStreams(isReclaimable); len(streams) > 0 || isWriteBlocked && (isWritePool || !holder.connection.hasDetachedWrite()) {
 				poolHolders[index].heldBytes = pool.GetHeldBytes(holder.connection.clientID)
 			}
 		}
 		for _, holder := range selectLongestStalled(poolHolders, status.UsedBytes/reclaimDivisor) {
 			if calls, _ := holder.connection.selectReclaimableHTTPCalls(pool); len(calls) > 0 {
 				s.endStalledHTTPCalls(status.Name, holder, calls)
+			} else if isWritePool {
+				s.endStalledCallsOrWrite(status.Name, holder, isReclaimable)
 			} else {
 				s.endStalledCalls(status.Name, holder, isReclaimable)
 			}
@@ -170,14 +174,31 @@ func (c *connection) selectStreams(isSelected func(*Stream) bool) (streams []*St
 	return streams, c.isWriteBlocked
 }
 
-// endStalledCalls aborts the selected streams of holder, or closes its connection if that would not free their memory.
-func (s *Server) endStalledCalls(limitName string, holder stalledHolder, isSelected func(*Stream) bool) {
-	streams, isWriteBlocked := holder.connection.selectStreams(isSelected)
-	if isWriteBlocked && (len(streams) == 0 || !holder.connection.transport.Load().TryDetachWrite()) {
+func (c *connection) hasDetachedWrite() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isWriteDetached
+}
+
+// endStalledCallsOrWrite is endStalledCalls for a limit that applies to a blocked write too. Only a close ends that write.
+func (s *Server) endStalledCallsOrWrite(limitName string, holder stalledHolder, isSelected func(*Stream) bool) {
+	if streams, isWriteBlocked := holder.connection.selectStreams(isSelected); isWriteBlocked && len(streams) == 0 {
 		s.closeHolders(limitName, holder)
 		return
 	}
-	s.abortStreams(limitName, holder, streams)
+	s.endStalledCalls(limitName, holder, isSelected)
+}
+
+// endStalledCalls aborts the selected streams of holder. It closes the connection instead if a blocked write cannot release the buffers of its calls.
+func (s *Server) endStalledCalls(limitName string, holder stalledHolder, isSelected func(*Stream) bool) {
+	streams, isWriteBlocked := holder.connection.selectStreams(isSelected)
+	if isWriteBlocked && !holder.connection.transport.Load().TryDetachWrite() {
+		s.closeHolders(limitName, holder)
+		return
+	}
+	if len(streams) > 0 {
+		s.abortStreams(limitName, holder, streams)
+	}
 }
 
 func (s *Server) logResets(limitName string, holder stalledHolder, streamCount int) {

@@ -91,8 +91,8 @@ type connection struct {
 	renewalStreamCount int
 	// usedPrepayments holds the methods whose prepaid stream is open.
 	usedPrepayments []*servedMethod
-	// isWriteBlocked means that the last sweep found a write of the transport on a stalled socket.
-	isWriteBlocked bool
+	// isWriteBlocked means that the last sweep found a write of the transport on a stalled socket, and isWriteDetached that it keeps no buffer of a call.
+	isWriteBlocked, isWriteDetached bool
 	// httpCalls holds the running calls of an HTTP connection.
 	httpCalls []*HTTPCall
 }

@@ -2,11 +2,14 @@ package rpc
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"math"
 	"net"
 	"net/http/httptest"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -91,4 +94,42 @@ func TestCopyOfABlockedWriteYieldsItsMemoryToOthers(t *testing.T) {
 		_, isReserved := pool.TryReserve(0, 1)
 		return !isReserved && len(server.server.getConnections()) == 0
 	})
+}
+
+// The other lists of a paused client get their memory later than the first, and so stall later.
+func TestDetachedWriteLeavesItsConnectionOpenWhileAnotherCallHoldsMemory(t *testing.T) {
+	t.Parallel()
+	const heldBytes = 3 << 20
+	var callCount atomic.Int32
+	server := startServer(t, func(stream *Stream) error {
+		if callCount.Add(1) > 1 {
+			return writeValue(stream, make([]byte, 64<<10), 10_000, nil)
+		}
+		reservation, err := stream.ReservePiece(heldBytes)
+		if err != nil {
+			return err
+		}
+		defer reservation.Release()
+		return waitForEnd(stream)
+	})
+	client, pool := server.dialWithLargeWindows(t), server.plan.Writes.Responses
+	client.openStream()
+	waitUntil(t, func() bool { return pool.GetUsedBytes() >= heldBytes })
+	client.openStream()
+	accepted := server.waitForConnection(t)
+	accepted.waitUntilLocked(t, func() bool { return accepted.isWriteBlocked })
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var waiter sync.WaitGroup
+	defer waiter.Wait()
+	defer cancel()
+	waiter.Go(func() {
+		if reservation, err := pool.ReserveWithoutTimeout(ctx, 0, pool.GetLimitBytes()-heldBytes/2); err == nil {
+			reservation.Release()
+		}
+	})
+	accepted.waitUntilLocked(t, func() bool { return len(accepted.streams) < 2 })
+	sweepCount := server.server.sweepCount.Load()
+	waitUntil(t, func() bool { return server.server.sweepCount.Load() >= sweepCount+3 })
+	require.Len(t, server.server.getConnections(), 1, "the whole connection is closed")
 }

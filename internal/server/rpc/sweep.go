@@ -155,7 +155,7 @@ func (c *connection) sweepStreams(status *http2.ConnectionStatus, usage *connect
 			actions = append(actions, func() { c.transport.Load().AdvertiseStreamLimit(streamCount) })
 		}
 	}
-	if status.IsWriteDetached {
+	if c.isWriteDetached = status.IsWriteDetached; c.isWriteDetached {
 		usage.stallDuration, usage.drainDuration = status.SocketStallDuration, status.SocketStallDuration
 	}
 	stallDurations := map[*Stream]time.Duration{}
