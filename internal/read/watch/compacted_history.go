@@ -44,6 +44,10 @@ func newCompactedHistory(options *Options) *compactedHistory {
 	}
 	c.storedRevision = c.next.Revision
 	c.movePin()
+	if c.firstRevision == c.next.Revision {
+		// After a crash in the next compaction, only this empty summary shows where to scan. The store's earlier events can be incomplete, as after a restore.
+		c.writeSummary(c.newStoredSummary())
+	}
 	return c
 }
 

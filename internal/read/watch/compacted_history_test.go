@@ -130,6 +130,23 @@ func TestIdleRangeWatchResumesOnARestartedMember(t *testing.T) {
 	require.False(t, f.isPrefixResumed("changed", startRevision))
 }
 
+func TestIdleRangeWatchResumesAfterACrashInTheFirstCompaction(t *testing.T) {
+	t.Parallel()
+	f, directory := newStoringFixture(t, time.Hour)
+	startRevision := f.Put("first", "")
+	f.Put("changed/key", "")
+	// A crash does not release the pin of the Hub, and leaves the summary from before the compaction.
+	pin, err := f.Store.AcquirePin(startRevision)
+	require.NoError(t, err)
+	defer pin.Release()
+	summary, err := directory.ReadChangedKeys()
+	require.NoError(t, err)
+	f.Compact(f.Put("second", ""))
+	f.restartHub(func() { require.NoError(t, directory.WriteChangedKeys(summary)) })
+	require.True(t, f.isPrefixResumed("idle", startRevision), "the watch resumed as compacted")
+	require.False(t, f.isPrefixResumed("changed", startRevision))
+}
+
 func TestSummaryIsStoredBeforeItsEventsAreReclaimed(t *testing.T) {
 	t.Parallel()
 	f, directory := newStoringFixture(t, 20*time.Millisecond)
