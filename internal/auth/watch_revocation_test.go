@@ -121,6 +121,20 @@ func TestDeniedNewWatchOfPythonEndsItsStream(t *testing.T) {
 	require.Equal(t, codes.PermissionDenied, status.Code(err), "python3-etcd3 drops this refusal: %v", response)
 }
 
+// python3-etcd3 takes the refusal for a watch with its ID, reports only a compaction of it, and resumes no watch after the end of a stream.
+func TestDeniedNewWatchOfPythonLeavesItsOtherWatchesRunning(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	stream := c.createRawWatches(c.authenticateUser(c.members[0], "alice"), c.dialAsLibrary("grpc-python/1.51.1"), &pb.WatchCreateRequest{Key: []byte("/a/key")})
+	require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("/other")}}}))
+	refusal, cancellation := c.receiveResponse(stream), c.receiveResponse(stream)
+	require.True(t, refusal.Created && refusal.Canceled && refusal.CompactRevision == 0, "response %v", refusal)
+	require.Equal(t, rpctypes.ErrGRPCPermissionDenied.Error(), refusal.CancelReason)
+	require.True(t, !cancellation.Created && cancellation.WatchId == refusal.WatchId && cancellation.CompactRevision > 0, "response %v", cancellation)
+	c.requireSuccess(c.root.Put(c.ctx, "/a/key", ""))
+	require.Len(t, c.receiveResponse(stream).Events, 1)
+}
+
 func TestIdleWatchesOfClientV3OutliveAuthChangesAfterACompaction(t *testing.T) {
 	t.Parallel()
 	c := addUsers(t, membertest.StartCluster(t, 1, "--bcrypt-cost=4"))

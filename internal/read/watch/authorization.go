@@ -60,7 +60,20 @@ func (s *Stream) authorizeCreate(request *pb.WatchCreateRequest, keys mvcc.KeyRa
 	if denial == "" || s.mayDropDenial(s.isProxyRequest(request)) && request.StartRevision != 0 && isCredentialDenial(denial) {
 		return nil, denial, err
 	}
-	return &command{kind: commandRefuse, refusalReason: denial}, "", nil
+	return &command{kind: commandDeny, refusalReason: denial}, "", nil
+}
+
+// ShouldEndAtDenial reports whether the denial of a new watch should end the stream: its client would drop a refusal, and has no other watch.
+func (s *Stream) ShouldEndAtDenial() bool {
+	return s.dropsRefusals && s.reservedWatcherCount.Load() == 0
+}
+
+// denyWatch returns etcd's refusal. python3-etcd3 takes that for a watch with noWatchID, and reports only a compaction of a watch, which therefore follows.
+func (s *Stream) denyWatch(denial string) *pb.WatchResponse {
+	if s.dropsRefusals {
+		s.prependCommand(&command{kind: commandCancelDenied, refusalReason: denial})
+	}
+	return s.newRefusal(denial)
 }
 
 // createAuthorizedWatcher executes a commandCreate, unless a revocation has overtaken it.
@@ -70,11 +83,8 @@ func (s *Stream) createAuthorizedWatcher(c *command) *pb.WatchResponse {
 		denial = s.authorizer.ReauthorizeWatch(c.keyRange)
 	}
 	if denial != "" && !s.mayDropDenial(c.watcher.isProxy) {
-		if s.dropsRefusals {
-			s.End(errPermissionsChanged)
-		}
 		c.release()
-		return s.newRefusal(denial)
+		return s.denyWatch(denial)
 	}
 	if denial != "" {
 		s.revocation = &revocationState{forbiddenWatchers: []forbiddenWatcher{{c.watcher, denial}}}

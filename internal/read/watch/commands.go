@@ -35,6 +35,8 @@ const (
 	commandRefuse
 	commandCreateRefused
 	commandCancelRefused
+	commandDeny
+	commandCancelDenied
 	commandCancel
 	commandProgress
 )
@@ -215,6 +217,14 @@ func (s *Stream) executeNextCommand() (waitReason, error) {
 	return waitNone, nil
 }
 
+// prependCommand gives the running command a second response. Only the sender may call it.
+func (s *Stream) prependCommand(c *command) {
+	defer s.wakeSender()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.commands = slices.Insert(s.commands, 0, c)
+}
+
 func (s *Stream) takeCommand() *command {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -239,6 +249,11 @@ func (s *Stream) executeCommand(c *command) *pb.WatchResponse {
 		return s.createRefusedWatch(c)
 	case commandCancelRefused:
 		return &pb.WatchResponse{Header: s.newCurrentHeader(), WatchId: c.watchID, Canceled: true, CancelReason: c.refusalReason}
+	case commandDeny:
+		return s.denyWatch(c.refusalReason)
+	case commandCancelDenied:
+		header := s.newCurrentHeader()
+		return &pb.WatchResponse{Header: header, WatchId: noWatchID, Canceled: true, CancelReason: c.refusalReason, CompactRevision: header.Revision}
 	case commandCancel:
 		if w := s.watchers[c.watchID]; w != nil {
 			if s.pendingEviction.Load() != nil {

@@ -12,12 +12,9 @@ func (s *Stream) SetUserAgent(userAgent string) {
 	// These are the gRPC libraries of npm's etcd3 and of jetcd.
 	s.resumesAtCreatedHeader = strings.Contains(userAgent, "grpc-node") || strings.Contains(userAgent, "grpc-java")
 	s.reportsCancellations = s.resumesAtCreatedHeader
-	s.dropsRefusals = MayDropRefusals(userAgent)
+	s.dropsRefusals = strings.Contains(userAgent, "grpc-python")
 	s.stopsAfterRefusal = strings.Contains(userAgent, "grpc-node")
 }
-
-// MayDropRefusals reports whether userAgent can be that of python3-etcd3, for which a refusal must end the stream.
-func MayDropRefusals(userAgent string) bool { return strings.Contains(userAgent, "grpc-python") }
 
 // mayBeClientV3 is also true for a clientv3 whose stream interceptor was replaced, as in grpc-proxy. Nothing distinguishes that from other users of grpc-go.
 func (s *Stream) mayBeClientV3() bool {

@@ -1,8 +1,6 @@
 package watch
 
 import (
-	"slices"
-
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/storage/mvcc"
@@ -23,10 +21,7 @@ func (s *Stream) createRefusedWatch(c *command) *pb.WatchResponse {
 		return s.newRefusal(reasonDuplicateWatchID)
 	}
 	c.kind, c.watchID = commandCancelRefused, s.assignWatchID(c.watchID)
-	s.mutex.Lock()
-	s.commands = slices.Insert(s.commands, 0, c)
-	s.mutex.Unlock()
-	s.wakeSender()
+	s.prependCommand(c)
 	current, _ := s.hub.options.Store.GetRevisions()
 	return &pb.WatchResponse{Header: &pb.ResponseHeader{Revision: int64(s.getCreatedRevision(c.firstRevision, current))}, WatchId: c.watchID, Created: true}
 }

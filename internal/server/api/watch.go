@@ -40,7 +40,7 @@ func (s *Server) handleWatch(stream Stream) error {
 	guarded, output := s.newGuardedStream(stream), s.newGuardedStream(stream)
 	output.phase = s.newPhaseGuard(pb.Watch_Watch_FullMethodName, stream)
 	role, userAgent := getFollowRole(stream), strings.Join(stream.GetMetadata("user-agent"), " ")
-	authorizer := &watchAuthorizer{stream: guarded, dropsRefusals: watch.MayDropRefusals(userAgent)}
+	authorizer := &watchAuthorizer{stream: guarded}
 	client := watch.Client{Kind: getWatchClientKind(stream), Authorizer: authorizer, IsBackup: role == changes.ArchivedRole || role == changes.SourceRole}
 	watchStream, err := s.WatchHub.OpenStream(watchTransport{output, guarded}, client, func() watch.Identity {
 		clusterID, memberID, term := s.Node.GetHeader()
@@ -50,6 +50,7 @@ func (s *Server) handleWatch(stream Stream) error {
 		return convertWatchError(err)
 	}
 	watchStream.SetUserAgent(userAgent)
+	authorizer.shouldEndAtDenial = watchStream.ShouldEndAtDenial
 	watchStream.SetReadBarrier(s.Node.WaitLinearizable)
 	watchStream.SetWatcherLimit(tenantWatchers{guarded})
 	lifetime, getError := s.getWatchLifetime(stream)

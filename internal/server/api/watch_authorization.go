@@ -16,8 +16,8 @@ import (
 // watchAuthorizer implements watch.Authorizer. Its stream's first permit never changes.
 type watchAuthorizer struct {
 	stream *guardedStream
-	// dropsRefusals makes the denial of a new watch end the stream.
-	dropsRefusals bool
+	// shouldEndAtDenial is set before the stream's first request.
+	shouldEndAtDenial func() bool
 	// checkedRevision is the auth revision at which TakeRevocation last found a revocation. stream.mutex protects it.
 	checkedRevision uint64
 }
@@ -29,7 +29,7 @@ func (a *watchAuthorizer) AuthorizeWatch(keys mvcc.KeyRange) (refusalReason stri
 	case err == nil:
 		return "", nil
 	case isDenial && denial.Code() != codes.Unavailable:
-		if a.dropsRefusals {
+		if a.shouldEndAtDenial() {
 			return "", err
 		}
 		return denial.String(), nil
