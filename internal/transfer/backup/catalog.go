@@ -76,13 +76,7 @@ type catalog struct {
 
 // readCatalog ignores objects with other names. It reads the head first, so the listing includes what that refers to.
 func readCatalog(ctx context.Context, store objectstore.Store) (c catalog, _ error) {
-	c.headErr = readObject(ctx, store, headName, func(content io.Reader) error {
-		encoded, err := io.ReadAll(io.LimitReader(content, maxRecordSizeBytes))
-		if err == nil {
-			_, err = decodeRecord(newSection(encoded), &c.head)
-		}
-		return err
-	})
+	c.head, c.headErr = readHead(ctx, store)
 	if c.headErr != nil && !isArchiveDefect(c.headErr) {
 		return c, c.headErr
 	}
@@ -162,6 +156,17 @@ func describeObjectError(name string, err error) error {
 		err = ErrMissing
 	}
 	return fmt.Errorf("%s: %w", name, err)
+}
+
+func readHead(ctx context.Context, store objectstore.Store) (stored head, _ error) {
+	err := readObject(ctx, store, headName, func(content io.Reader) error {
+		encoded, err := io.ReadAll(io.LimitReader(content, maxRecordSizeBytes))
+		if err == nil {
+			_, err = decodeRecord(newSection(encoded), &stored)
+		}
+		return err
+	})
+	return stored, err
 }
 
 func writeHead(ctx context.Context, store objectstore.Store, written head) error {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -29,6 +30,14 @@ func (w *headWriter) replaceHead(ctx context.Context, written head) error {
 }
 
 func (w *headWriter) replaceHeadLocked(ctx context.Context, written head) error {
+	// After DueTime, another command can have taken the archive over.
+	if time.Now().After(w.last.DueTime) {
+		if stored, err := readHead(ctx, w.Store); err != nil && !isArchiveDefect(err) {
+			return err
+		} else if stored.LastIndex > written.LastIndex {
+			return fmt.Errorf("%w: its head names %s", ErrOtherWriter, stored.LastIndex.getName())
+		}
+	}
 	written.WriteTime = time.Now().UTC()
 	written.DueTime = written.WriteTime.Add(w.getValidity())
 	if err := writeHead(ctx, w.Store, written); err != nil {
