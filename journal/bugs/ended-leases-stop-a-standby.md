@@ -6,4 +6,4 @@
 - **Fix.** The copier counts the target's leases. At the limit it removes leases that have no key in the target, the unlisted ones first; a later Put or listing adds them again. A listing adds a lease only if there is room, or if the source really has too many.
 - **Cost.** At the limit, one call to the target for each candidate. If no unlisted lease frees room, listed ones without keys are removed, a sixteenth of the limit at a time. A promotion before the next listing lacks those.
 - **Test.** `TestEndedLeasesOfABacklogDoNotCountAgainstTheLimit`.
-- **Limit.** A standby with a member of release 0.4.0 does not report its limit, and still fails. Upgrade it, or compact the source to force a reload.
+- **Limit.** A standby with a member of release 0.4.0 does not report its limit, and still fails. Upgrade it, or compact the source to force a reload (`TestStandbyOfAnEarlierReleaseCopiesABacklogOfEndedLeases`). No fix was attempted.
