@@ -155,17 +155,22 @@ func replaySegments(ctx context.Context, options ExtractOptions, archive *catalo
 	defer func() { err = errors.Join(err, content.Close()) }()
 	basePath, leaseIndexes := filepath.Join(directory, "snapshot"), map[mvcc.LeaseID]segmentIndex{}
 	var playErr error
+	var player *player
 	replay := snapshot.ReplayOptions{
 		BackupPath: basePath, BackupRevision: base.Revision, OutputPath: outputPath, HighestRevision: highest,
 		IndexBytes: options.IndexBytes, ValueStoreBytes: options.ValueStoreBytes, ReportProgress: options.ReportProgress,
 		VisitLease: func(id mvcc.LeaseID) { leaseIndexes[id] = 0 },
 		ReadChanges: func(ctx context.Context, apply func(changes.Change) error) (revision mvcc.Revision, _ error) {
-			player := newPlayer(options, archive, base, directory)
+			player = newPlayer(options, archive, base, directory)
 			player.leaseIndexes, leaseIndexes = leaseIndexes, player.leaseIndexes
 			if playErr = os.RemoveAll(basePath); playErr == nil {
 				revision, playErr = player.playSegments(ctx, apply)
 			}
 			return revision, playErr
+		},
+		RemoveDisprovedRevokes: func(ctx context.Context, revokes snapshot.PossibleRevokes) error {
+			playErr = player.removeDisprovedRevokes(ctx, revokes)
+			return playErr
 		},
 	}
 	freeBytes, err := diskio.GetFreeBytes(vfs.Default, directory)

@@ -210,8 +210,13 @@ func (s *session) recordLeases(ctx context.Context) error {
 // listUnrecordedLeases returns the leases whose TTL must be read, and the others whose owner is unread.
 // It also updates the listingCount of each recorded lease that exists.
 func (s *session) listUnrecordedLeases(ctx context.Context) (request leaseRequest, ownerlessIDs []mvcc.LeaseID, _ error) {
+	listedRevision, err := s.reader.LimitConfirmedRevision(ctx, s.getOpenSegment().LastRevision)
+	if err != nil {
+		return request, nil, err
+	}
 	s.mutex.Lock()
 	s.leases.listingCount++
+	s.leaseEvidence.listedRevision = listedRevision
 	s.mutex.Unlock()
 	listed, err := s.reader.ListLeases(ctx)
 	s.mutex.Lock()
@@ -219,6 +224,7 @@ func (s *session) listUnrecordedLeases(ctx context.Context) (request leaseReques
 	request = s.listUnreadLeasesLocked()
 	for _, status := range listed {
 		id := mvcc.LeaseID(status.ID)
+		s.leaseEvidence.addListedLease(id)
 		lease, isRecorded := s.leases.recorded[id]
 		if isRecorded {
 			lease.listingCount = s.leases.listingCount
@@ -245,12 +251,11 @@ func (s *session) recordRemovedLeases(ctx context.Context) error {
 	defer s.mutex.Unlock()
 	for id, lease := range s.leases.recorded {
 		if err == nil && lease.listingCount < s.leases.listingCount {
-			delete(s.leases.recorded, id)
-			err = s.addChangeLocked(changes.Change{Kind: changes.RemoveLease, Lease: id})
+			err = s.removeLeaseLocked(id)
 		}
 	}
 	if err == nil {
-		s.leases.inheritedRevision = 0
+		s.leases.inheritedRevision, err = 0, s.confirmListingLocked()
 	}
 	// The table lacks the leases that have ended before the session. A reader finds them, and a new chain has none.
 	if err == nil && s.leases.listingCount == 1 && s.leases.firstIndex != s.open.ChainIndex {

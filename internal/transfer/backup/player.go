@@ -38,6 +38,9 @@ type player struct {
 	lastMark timeMark
 	// previous is the record of the last applied segment.
 	previous segmentRecord
+	// lastWholeIndex is the last segment of which no change was omitted, and confirmedRevision is the highest through that segment.
+	lastWholeIndex    segmentIndex
+	confirmedRevision mvcc.Revision
 	// leaseIndexes maps each existing lease to the segment of its last SetLease, or to zero if it is from the snapshot.
 	leaseIndexes map[mvcc.LeaseID]segmentIndex
 	// lateLeaseIDs has the leases of the applied keys whose SetLease may follow the segment previous.
@@ -140,8 +143,10 @@ func (p *player) playSegment(s *segment, apply func(changes.Change) error) error
 	if err == nil && s.LastRevision > p.target && p.revision != p.target && nextRevision != p.target+1 {
 		return fmt.Errorf("%w: the cluster has skipped revision %d, and the last one before it is %d", ErrNotArchived, p.target, p.revision)
 	}
-	if err == nil && s.AllLeasesSince > p.base.firstIndex && nextRevision == 0 && !isAfterTime {
-		err = p.removeLeasesBefore(s.AllLeasesSince, apply)
+	if err == nil && nextRevision == 0 && !isAfterTime {
+		if p.lastWholeIndex, p.confirmedRevision = s.Index, max(p.confirmedRevision, s.ConfirmedRevision); s.AllLeasesSince > p.base.firstIndex {
+			err = p.removeLeasesBefore(s.AllLeasesSince, apply)
+		}
 	}
 	p.revision, p.previous = min(max(p.revision, s.LastRevision), p.target), s.segmentRecord
 	if p.revision <= s.getCompleteRevision() {

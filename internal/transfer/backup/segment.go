@@ -62,6 +62,8 @@ type segmentRecord struct {
 	OutageTime time.Time `json:"outage_time,omitzero"`
 	// HasDiverged, throughout a chain, means that the cluster had another write in place of the last one of the preceding chain.
 	HasDiverged bool `json:"has_diverged,omitzero"`
+	// ConfirmedRevision, if not zero, means that a RemoveLease or an AllLeasesSince through this segment covers every revoke up to that revision.
+	ConfirmedRevision mvcc.Revision `json:"confirmed_revision,omitzero"`
 	// AllLeasesSince, if not zero, means that the segments from that index through this one have a SetLease for every lease that exists.
 	AllLeasesSince segmentIndex `json:"all_leases_since,omitzero"`
 	// UnreadLeaseRevision, if not zero, is the first revision with a key whose SetLease may follow in a later segment.

@@ -59,6 +59,7 @@ type session struct {
 	isStandby, hasPromotion bool
 	newestSnapshot          Snapshot
 	leases                  leaseTable
+	leaseEvidence           leaseEvidence
 }
 
 func newSession(r *recorder, open segmentRecord, archive *catalog) (*session, error) {
@@ -71,6 +72,7 @@ func newSession(r *recorder, open segmentRecord, archive *catalog) (*session, er
 		head:           head{LastIndex: open.Index - 1, CompleteTime: archive.head.CompleteTime, IsStandby: archive.head.IsStandby, SnapshotName: archive.head.SnapshotName},
 		newestSnapshot: archive.getNewestSnapshot(), isStandby: archive.head.IsStandby, lastMarkTime: archive.head.CompleteTime,
 	}
+	s.leaseEvidence = newLeaseEvidence(open)
 	s.headWriter.recorder, s.headWriter.last = r, s.head
 	s.storedIndex.Store(int64(s.head.LastIndex))
 	if open.Index == open.ChainIndex {
@@ -119,6 +121,7 @@ func (s *session) addRevisions(ctx context.Context, revisions follow.Revisions) 
 			change.CreateRevision, change.Version = mvcc.Revision(event.Kv.CreateRevision), event.Kv.Version
 			s.leases.addKey(change)
 		}
+		s.leaseEvidence.addEvent(change)
 		return s.addChangeLocked(change)
 	})
 	s.open.LastRevision, s.writeErr = revisions.Last, errors.Join(s.writeErr, err)
@@ -229,13 +232,13 @@ func (s *session) endOpenSegment(ctx context.Context) (segmentRecord, *os.File, 
 	_ = s.readLeases(ctx, s.listUnreadLeasesLocked(), s.addLeasesLocked)
 	s.open.UnreadLeaseRevision, s.endedPollTime = s.leases.getUnreadRevision(), s.pollTimes.getOldest()
 	record := s.open
-	if isEmpty := s.writer.sizeBytes == 0 && record.LastRevision == record.AfterRevision && record.AllLeasesSince == 0 && !s.hasUncoveredTimeLocked(); s.writeErr != nil || isEmpty && record.Index != record.ChainIndex {
+	if isEmpty := s.writer.sizeBytes == 0 && record.LastRevision == record.AfterRevision && record.AllLeasesSince == 0 && record.ConfirmedRevision == 0 && !s.hasUncoveredTimeLocked(); s.writeErr != nil || isEmpty && record.Index != record.ChainIndex {
 		return record, nil, s.writeErr
 	}
 	record.EndTime = time.Now().UTC()
 	file, err := s.writer.endSegment(record)
 	s.open.Index, s.open.AfterRevision, s.open.TimeMarks, s.open.AllLeasesSince = record.Index+1, record.LastRevision, nil, 0
-	s.open.PreviousChainTime, s.hasPromotion = time.Time{}, false
+	s.open.PreviousChainTime, s.open.ConfirmedRevision, s.hasPromotion = time.Time{}, 0, false
 	if s.hasPolledSinceOutageLocked() {
 		s.open.OutageTime = time.Time{}
 	}

@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/tools/exposition"
 	"levee.example/levee/internal/transfer/backup"
 )
@@ -61,24 +59,4 @@ func TestTimeInsideALongSegmentHasTheUsersAndLeasesOfThatTime(t *testing.T) {
 			require.Empty(t, leases.Leases)
 		})
 	}
-}
-
-func TestRestoreHasAllOfARevokeOrNone(t *testing.T) {
-	t.Parallel()
-	expectedfailure.Run(t, "the revoked lease exists without its key", func(t *testing.T) {
-		f := newFixture(t)
-		grant, err := f.client.Grant(t.Context(), 3600)
-		require.NoError(t, err)
-		f.putKey("lock", "", clientv3.WithLease(grant.ID))
-		// No listing lies between the revoke and the next write.
-		f.startRecording()()
-		_, err = f.client.Revoke(t.Context(), grant.ID)
-		require.NoError(t, err)
-		revision := f.putKey("next", "")
-		f.putKey("later", "")
-		f.startRecording()
-		leases, err := restorePoint(t, f.options.Store, backup.Point{Revision: revision}).NewClient().Leases(t.Context())
-		require.NoError(t, err)
-		require.Empty(t, leases.Leases, "the revoked lease exists without its key")
-	})
 }

@@ -14,6 +14,7 @@ import (
 
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/backup"
 	"levee.example/levee/internal/transfer/backup/objectstore"
 	"levee.example/levee/internal/transfer/changes"
@@ -30,22 +31,52 @@ func TestArchiveThatPrecedesTheMigrationReplacesAProvisionalTTL(t *testing.T) {
 	runProvisionalTTL(t, true)
 }
 
-func runProvisionalTTL(t *testing.T, startsBeforeMigration bool) {
-	f := newFixture(t)
+// newFollowScript returns a function that sends the requests of `levee migrate`.
+func (f *fixture) newFollowScript() func(changes.Action, ...changes.Change) {
 	var status changes.Status
-	executeAction := func(action changes.Action, list ...changes.Change) {
+	return func(action changes.Action, list ...changes.Change) {
 		request, response := changes.Request{Header: changes.Header{Action: action, Session: status.Session, BatchIndex: status.BatchCount}}, &wrapperspb.BytesValue{}
 		for _, change := range list {
 			request.Batch = request.Batch.Append(change)
 		}
-		err := f.client.ActiveConnection().Invoke(t.Context(), changes.FullMethodName, wrapperspb.Bytes(request.AppendTo(nil)), response)
-		require.NoError(t, err)
+		err := f.client.ActiveConnection().Invoke(f.t.Context(), changes.FullMethodName, wrapperspb.Bytes(request.AppendTo(nil)), response)
+		require.NoError(f.t, err)
 		status, err = changes.DecodeStatus(response.Value)
-		require.NoError(t, err)
+		require.NoError(f.t, err)
 		// The standby is never behind its source.
 		renewal := changes.Request{Header: changes.Header{Action: changes.RenewSession, Session: status.Session, BatchIndex: math.MaxInt64 / 1000}}
-		require.NoError(t, f.client.ActiveConnection().Invoke(t.Context(), changes.FullMethodName, wrapperspb.Bytes(renewal.AppendTo(nil)), response))
+		require.NoError(f.t, f.client.ActiveConnection().Invoke(f.t.Context(), changes.FullMethodName, wrapperspb.Bytes(renewal.AppendTo(nil)), response))
 	}
+}
+
+func TestArchiveOfAStandbyKeepsOnlyTheKeylessLeasesThatItHasConfirmed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	executeAction := f.newFollowScript()
+	unlockLease := func(id mvcc.LeaseID, revision mvcc.Revision) {
+		executeAction(changes.AppendBatch, changes.Change{Kind: changes.SetLease, Lease: id, TTLSeconds: 600},
+			changes.Change{Kind: changes.Put, Key: []byte("key"), Revision: revision, CreateRevision: revision, Version: 1, Lease: id},
+			changes.Change{Kind: changes.Delete, Key: []byte("key"), Revision: revision + 1})
+	}
+	executeAction(changes.StartSession)
+	executeAction(changes.AppendBatch, changes.Change{Kind: changes.EndSnapshot, Revision: 1}, changes.Change{Kind: changes.ConfirmLeases})
+	// The snapshot has the first deletion, and a segment the second.
+	unlockLease(7, 2)
+	f.startRecording()
+	unlockLease(8, 4)
+	f.waitForPolls()
+	f.waitUntilArchived()
+	f.requireRestoredLeases(0)
+	// The cluster is idle, so the listing needs a segment of its own.
+	executeAction(changes.AppendBatch, changes.Change{Kind: changes.ConfirmLeases, Revision: 5})
+	f.waitForPolls()
+	f.waitUntilArchived()
+	f.requireRestoredLeases(0, 7, 8)
+}
+
+func runProvisionalTTL(t *testing.T, startsBeforeMigration bool) {
+	f := newFixture(t)
+	executeAction := f.newFollowScript()
 	const leaseID, finalTTLSeconds = 7, 86400
 	if startsBeforeMigration {
 		f.startRecording()

@@ -34,7 +34,7 @@ const (
 	Compact Kind = 6
 	// SetLease creates Lease, or replaces its TTLSeconds. In an archive, Key is the name of its tenant, unless it is empty.
 	SetLease Kind = 7
-	// RemoveLease removes Lease, whose keys earlier changes have deleted.
+	// RemoveLease removes Lease, whose keys earlier changes have deleted. In an archive, it has existed after Revision.
 	RemoveLease Kind = 8
 	// BeginSnapshot marks the store as incomplete. The history before Revision will stay incomplete.
 	BeginSnapshot Kind = 9

@@ -154,7 +154,7 @@ func (c *copier) start(ctx context.Context) error {
 	if err := cmp.Or(c.leases.confirmLeases(ctx, 0), c.leases.readTargetLimit(ctx)); err != nil {
 		return err
 	}
-	c.snapshotRevision = c.lastRevision
+	c.snapshotRevision, c.leases.startRevision = c.lastRevision, c.lastRevision
 	c.reporter.reportStepf("following the source from revision %d", c.lastRevision)
 	return nil
 }

@@ -35,6 +35,8 @@ type leaseCopier struct {
 	// putIDs has the leases of the Puts of putRevision, which may be open.
 	putRevision mvcc.Revision
 	putIDs      map[mvcc.LeaseID]bool
+	// startRevision is the target's when the session began to follow the source's events.
+	startRevision mvcc.Revision
 	// lastRecheckedID is where selectRecheckedLeases continues.
 	lastRecheckedID mvcc.LeaseID
 	// The session's last listing reflects the revokes up to listedRevision, which the target had. confirmedRevision is that of its last changes.ConfirmLeases.
@@ -139,6 +141,10 @@ func (l *leaseCopier) copyLeases(ctx context.Context, targetRevision mvcc.Revisi
 	var copiedIDs, uncopiedIDs []mvcc.LeaseID
 	for _, id := range listing.ids {
 		lease, exists := l.leases[id]
+		if !exists && listedRevision < l.startRevision {
+			// The export of a standby omits the leases that may be revoked, and this listing may still have them.
+			continue
+		}
 		lease.removalRevision, lease.isListed, lease.isAbsent = 0, true, lease.isAbsent || !exists
 		if l.leases[id] = lease; !lease.isTTLCopied || l.source.mayBeProvisional(lease.ttlSeconds) {
 			uncopiedIDs = append(uncopiedIDs, id)

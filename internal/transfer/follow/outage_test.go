@@ -61,6 +61,18 @@ func TestForcedPromotionHasAllOfARevokeOrNone(t *testing.T) {
 	require.EqualValues(t, 600, p.readTargetTTL(keylessID))
 }
 
+// waitForSourceListing returns once the target has the result of a listing of leases that has started after the call.
+func (p *clusterPair) waitForSourceListing() {
+	// The first listing may have started earlier, and the third starts after the target has the result of the second.
+	countListings := func() float64 {
+		families, err := exposition.FetchFamilies(p.t.Context(), http.DefaultClient, p.source.ClientURL)
+		require.NoError(p.t, err)
+		return families.SumSeries("grpc_server_handled_total", "LeaseLeases")
+	}
+	expectedCount := countListings() + 3
+	require.Eventually(p.t, func() bool { return countListings() >= expectedCount }, time.Minute, 20*time.Millisecond)
+}
+
 func TestForcedPromotionOfAStandbysStandbyHasAllOfARevokeOrNone(t *testing.T) {
 	t.Parallel()
 	p := startClusterPair(t)
@@ -85,14 +97,7 @@ func TestForcedPromotionOfAStandbysStandbyHasAllOfARevokeOrNone(t *testing.T) {
 	p.waitForTargetRevision(revision)
 	_, stop = startFollowing(t, chained.options.Options, chained.target)
 	chained.waitForTargetRevision(revision)
-	// The first listing may have started earlier, and the third starts after the target has the result of the second.
-	countListings := func() float64 {
-		families, err := exposition.FetchFamilies(t.Context(), http.DefaultClient, p.target.ClientURL)
-		require.NoError(t, err)
-		return families.SumSeries("grpc_server_handled_total", "LeaseLeases")
-	}
-	expectedCount := countListings() + 3
-	require.Eventually(t, func() bool { return countListings() >= expectedCount }, time.Minute, 20*time.Millisecond)
+	chained.waitForSourceListing()
 	stop()
 	chained.promoteTarget()
 	require.Zero(t, chained.readTargetTTL(revokedID))

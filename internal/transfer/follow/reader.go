@@ -83,6 +83,11 @@ func (r *Reader) ListLeases(ctx context.Context) ([]*pb.LeaseStatus, error) {
 	return r.source.listLeases(ctx)
 }
 
+// LimitConfirmedRevision returns the highest revision up to limit whose revokes the next ListLeases reflects. That is limit, except for a standby.
+func (r *Reader) LimitConfirmedRevision(ctx context.Context, limit mvcc.Revision) (mvcc.Revision, error) {
+	return r.source.limitConfirmedRevision(ctx, limit)
+}
+
 // ReadLeaseTTLs returns the granted TTL of each of ids in seconds, also after an error. It is zero if the lease is removed or was not read.
 func (r *Reader) ReadLeaseTTLs(ctx context.Context, ids []mvcc.LeaseID) ([]int64, error) {
 	return r.source.readLeaseTTLs(ctx, ids)

@@ -34,6 +34,9 @@ func (r *restorer) importEarlierRevision(ctx context.Context, file *backupFile) 
 		}
 		err := r.importContents(ctx, i, contents, func([]byte) bool { return true })
 		if err == nil {
+			err = i.completeQueuedRevokes(ctx, contents.store)
+		}
+		if err == nil {
 			err = i.endAtEarlierRevision(ctx, contents.Revision, contents.getHighestRevision())
 		}
 		if err == nil {

@@ -163,8 +163,15 @@ func (e *exporter) writeDatabase(ctx context.Context, path string) (err error) {
 	if err != nil {
 		return err
 	}
+	revokes, err := findKeylessRevokes(e.store, e.store)
+	if err != nil {
+		return err
+	}
 	writeErr := database.AddAuth(authState.Dump())
 	err = lease.VisitRecords(e.store, func(record lease.Record) {
+		if _, mayBeRevoked := revokes[record.ID]; mayBeRevoked {
+			return
+		}
 		if e.result.LeaseCount++; writeErr == nil {
 			writeErr = database.AddLease(etcdfile.Lease{ID: record.ID, TTLSeconds: record.TTLSeconds})
 		}

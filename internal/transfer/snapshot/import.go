@@ -166,6 +166,8 @@ type importer struct {
 	maxValueBytes   int64
 	// dropsHistory compacts at each commit, so that superseded values do not accumulate on the disk.
 	dropsHistory bool
+	// possibleRevokes is nil unless the import replays changes.
+	possibleRevokes PossibleRevokes
 	// reportProgress is called after each batch.
 	reportProgress func()
 }
@@ -220,6 +222,9 @@ func (i *importer) writeBatch(ctx context.Context, batch *importBatch) error {
 		}
 		i.longestKeyBytes = max(i.longestKeyBytes, len(event.version.Key))
 		event.value.Position += position
+		if err := i.possibleRevokes.addEvent(i.writer, event); err != nil {
+			return err
+		}
 		if err := i.writer.Import(event.version, event.value, event.isDelete); err != nil {
 			return err
 		}

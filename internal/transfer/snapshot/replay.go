@@ -35,6 +35,8 @@ type ReplayOptions struct {
 	VisitLease func(mvcc.LeaseID)
 	// ReadChanges passes the changes after BackupRevision to apply, and returns the revision that they lead to.
 	ReadChanges func(ctx context.Context, apply func(changes.Change) error) (mvcc.Revision, error)
+	// RemoveDisprovedRevokes follows the last ReadChanges. It deletes each lease that has existed after its revision. The output lacks the others.
+	RemoveDisprovedRevokes func(context.Context, PossibleRevokes) error
 	// HighestRevision is one that the cluster has reached. A cluster that is restored from the output starts above it.
 	HighestRevision mvcc.Revision
 	// IndexBytes and ValueStoreBytes are as in mvcc.Options.
@@ -54,7 +56,7 @@ func Replay(ctx context.Context, options ReplayOptions) error {
 		if err := options.checkRevision(r.store); err != nil {
 			return err
 		}
-		return r.importChanges(ctx, options, &changeImporter{})
+		return r.importChanges(ctx, options, &changeImporter{possibleRevokes: PossibleRevokes{}})
 	})
 }
 
@@ -101,18 +103,21 @@ func (r *restorer) importChanges(ctx context.Context, options ReplayOptions, c *
 	var err error
 	c.authState, err = auth.LoadState(r.store)
 	leasesErr := lease.VisitRecords(r.store, func(record lease.Record) { options.VisitLease(record.ID) })
-	if err := errors.Join(err, leasesErr, c.tenants.LoadTenants(r.store)); err != nil {
+	if err := errors.Join(err, leasesErr, c.tenants.LoadTenants(r.store), c.possibleRevokes.addQueuedRevokes(r.store)); err != nil {
 		return err
 	}
 	i := r.newImporter()
 	defer func() { i.writer.Abort() }()
-	i.dropsHistory = true
+	i.dropsHistory, i.possibleRevokes = true, c.possibleRevokes
 	var revision mvcc.Revision
 	err = i.importBatches(ctx, func(queue *importQueue) (err error) {
 		c.queue = queue
 		revision, err = options.ReadChanges(queue.ctx, c.addChange)
 		return err
 	})
+	if err == nil {
+		err = c.completePossibleRevokes(ctx, i, options)
+	}
 	if err == nil {
 		err = i.endAtEarlierRevision(ctx, revision, options.HighestRevision)
 	}
@@ -130,9 +135,10 @@ type changeImporter struct {
 	lastEvents *lastEventTable
 	// firstLogIndex is above every index in the backup, and below those of a cluster that is restored from the output.
 	firstLogIndex uint64
-	// authState and tenants belong to the goroutine that writes.
-	authState *auth.State
-	tenants   tenant.Registry
+	// The fields below belong to the goroutine that writes.
+	possibleRevokes PossibleRevokes
+	authState       *auth.State
+	tenants         tenant.Registry
 }
 
 // getNextSequence returns the sequence of event, which follows the event at previous.
@@ -163,9 +169,10 @@ func (c *changeImporter) addChange(change changes.Change) error {
 			return c.tenants.RestoreLeaseOwner(writer, tenantName, id, c.firstLogIndex)
 		})
 	case changes.RemoveLease:
+		revision := c.lastSequence.Revision
 		return c.queue.addRecordEdit(func(writer *mvcc.Writer) error {
-			lease.DeleteRecord(writer, id)
-			return c.tenants.RemoveLease(writer, id)
+			c.possibleRevokes.removeLease(id, revision)
+			return c.removeLease(writer, id)
 		})
 	case changes.SetTenants:
 		settingsList := bytes.Clone(change.Value)
@@ -185,6 +192,11 @@ func (c *changeImporter) addChange(change changes.Change) error {
 	default:
 		return fmt.Errorf("%w: a change has kind %d", changes.ErrMalformed, change.Kind)
 	}
+}
+
+func (c *changeImporter) removeLease(writer *mvcc.Writer, id mvcc.LeaseID) error {
+	lease.DeleteRecord(writer, id)
+	return c.tenants.RemoveLease(writer, id)
 }
 
 // replaceAuth ignores a dump from before the backup. Only AuthEnable changes the state without raising its revision.

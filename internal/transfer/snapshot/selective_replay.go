@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 
@@ -16,7 +17,7 @@ const (
 	// lastEventBudgetDivisor is the fraction of the memory budget for a lastEventTable.
 	lastEventBudgetDivisor = 8
 	// lastEventEntryBytes includes the unused slots of the map.
-	lastEventEntryBytes = 64
+	lastEventEntryBytes = 96
 )
 
 // ReplaySelectively is Replay for a backup that is not on the disk. It stores only the versions that the output has, so its temporary
@@ -31,12 +32,17 @@ func ReplaySelectively(ctx context.Context, backup *io.SectionReader, options Re
 	// With a revision, extractFile only verifies the hash.
 	r := &restorer{options: RestoreOptions{Revision: options.BackupRevision}}
 	return r.replayFile(ctx, file, options, func(ctx context.Context) error {
-		lastEvents := &lastEventTable{sequences: map[keyDigest]mvcc.Sequence{}, maxKeyCount: int(r.getBudgetBytes() / lastEventBudgetDivisor / lastEventEntryBytes)}
+		lastEvents := &lastEventTable{
+			keys: map[keyDigest]changedKey{}, maxKeyCount: int(r.getBudgetBytes() / lastEventBudgetDivisor / lastEventEntryBytes), possibleRevokes: PossibleRevokes{},
+		}
 		err := file.readContents(0, func(contents Contents) error {
 			if err := options.checkRevision(contents.store); err != nil {
 				return err
 			}
 			if _, err := options.ReadChanges(ctx, lastEvents.addChange); err != nil {
+				return err
+			}
+			if err := errors.Join(lastEvents.addRevokesOfBackupKeys(contents), lastEvents.possibleRevokes.addQueuedRevokes(contents.store)); err != nil {
 				return err
 			}
 			options.HighestRevision = max(options.HighestRevision, contents.getHighestRevision())
@@ -45,7 +51,7 @@ func ReplaySelectively(ctx context.Context, backup *io.SectionReader, options Re
 		if err != nil {
 			return err
 		}
-		return r.importChanges(ctx, options, &changeImporter{lastEvents: lastEvents})
+		return r.importChanges(ctx, options, &changeImporter{lastEvents: lastEvents, possibleRevokes: lastEvents.possibleRevokes})
 	})
 }
 
@@ -85,29 +91,62 @@ func computeKeyDigest(key []byte) keyDigest {
 
 // lastEventTable has the last event of the first maxKeyCount keys that change. Every version of the other keys is imported.
 type lastEventTable struct {
-	sequences    map[keyDigest]mvcc.Sequence
+	keys         map[keyDigest]changedKey
 	maxKeyCount  int
 	lastSequence mvcc.Sequence
+	// possibleRevokes has those of keys, because the store never has their deleted versions.
+	possibleRevokes PossibleRevokes
+}
+
+type changedKey struct {
+	// sequence and lease are those of the last event.
+	sequence mvcc.Sequence
+	lease    mvcc.LeaseID
+	// backupDeletionRevision is zero, or the revision that starts with the deletion of the backup's version.
+	backupDeletionRevision mvcc.Revision
 }
 
 func (t *lastEventTable) addChange(change changes.Change) error {
-	if change.IsEvent() {
-		t.lastSequence = getNextSequence(t.lastSequence, change)
-		digest := computeKeyDigest(change.Key)
-		if _, isKnown := t.sequences[digest]; isKnown || len(t.sequences) < t.maxKeyCount {
-			t.sequences[digest] = t.lastSequence
+	if change.Kind == changes.RemoveLease {
+		t.possibleRevokes.removeLease(change.Lease, t.lastSequence.Revision)
+	}
+	if !change.IsEvent() {
+		return nil
+	}
+	t.lastSequence = getNextSequence(t.lastSequence, change)
+	digest := computeKeyDigest(change.Key)
+	key, isKnown := t.keys[digest]
+	if change.Kind == changes.Delete {
+		if t.possibleRevokes.addDeletion(key.lease, t.lastSequence); !isKnown && startsRevision(t.lastSequence) {
+			key.backupDeletionRevision = change.Revision
 		}
+	}
+	if isKnown || len(t.keys) < t.maxKeyCount {
+		key.sequence, key.lease = t.lastSequence, change.Lease
+		t.keys[digest] = key
 	}
 	return nil
 }
 
+// addRevokesOfBackupKeys follows the last addChange.
+func (t *lastEventTable) addRevokesOfBackupKeys(contents Contents) error {
+	return contents.store.VisitVersions(mvcc.KeyRange{}, mvcc.AtRevision(contents.Revision), func(version *mvcc.Version) bool {
+		if version.Lease != mvcc.NoLease {
+			if revision := t.keys[computeKeyDigest(version.Key)].backupDeletionRevision; revision != 0 {
+				t.possibleRevokes.addDeletion(version.Lease, mvcc.Sequence{Revision: revision})
+			}
+		}
+		return true
+	})
+}
+
 func (t *lastEventTable) isUnchanged(key []byte) bool {
-	_, isKnown := t.sequences[computeKeyDigest(key)]
+	_, isKnown := t.keys[computeKeyDigest(key)]
 	return !isKnown
 }
 
 // isNeeded reports whether the output depends on the event at sequence. A watch can start at the last revision, so it needs all events of that.
 func (t *lastEventTable) isNeeded(event changes.Change, sequence mvcc.Sequence) bool {
-	last, isKnown := t.sequences[computeKeyDigest(event.Key)]
-	return !isKnown || sequence.Revision == t.lastSequence.Revision || sequence == last && event.Kind == changes.Put
+	last, isKnown := t.keys[computeKeyDigest(event.Key)]
+	return !isKnown || sequence.Revision == t.lastSequence.Revision || sequence == last.sequence && event.Kind == changes.Put
 }

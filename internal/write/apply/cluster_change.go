@@ -60,7 +60,9 @@ func (a *Applier) applyClusterChange(writer *mvcc.Writer, entry consensus.Commit
 	if isScheduled {
 		_, err = binary.Decode(encoded, binary.BigEndian, &bump)
 		writer.DeleteRecord(mvcc.TableRevisions, []byte(revisionBumpKey))
-		a.clearFollowStatus(writer)
+		if err := a.clearFollowStatus(writer); err != nil {
+			return err
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("read the scheduled revision bump: %w", err)

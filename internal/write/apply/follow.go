@@ -144,11 +144,11 @@ func (a *Applier) deleteStagedKeyLists(writer *mvcc.Writer) {
 }
 
 // clearFollowStatus makes a restored cluster independent of the source that its backup followed.
-func (a *Applier) clearFollowStatus(writer *mvcc.Writer) {
+func (a *Applier) clearFollowStatus(writer *mvcc.Writer) error {
 	a.deleteStagedKeyLists(writer)
-	_ = a.deleteRevokeQueue(writer, nil) // Commit returns the error of a read.
 	a.followStatus = changes.Status{}
 	writer.DeleteRecord(tableFollow, []byte(followStatusKey))
+	return a.completePossibleRevokes(writer)
 }
 
 func (a *Applier) applyFollow(writer *mvcc.Writer, fields decoder, command *consensus.Request) (result any, err error) {

@@ -1,7 +1,9 @@
 package apply
 
 import (
+	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"levee.example/levee/internal/storage/mvcc"
@@ -124,14 +126,40 @@ func (a *Applier) confirmLeases(writer *mvcc.Writer, revision mvcc.Revision) err
 	return queue.writeRecord(writer)
 }
 
-// deleteRevokeQueue calls visit, which may be nil, with each queued lease.
-func (a *Applier) deleteRevokeQueue(writer *mvcc.Writer, visit func(mvcc.LeaseID) error) error {
+// VisitPossibleRevokes calls visit with each queued lease of store, and a revision that is not below its deletion.
+func VisitPossibleRevokes(store *mvcc.Store, visit func(mvcc.LeaseID, mvcc.Revision)) error {
+	return store.VisitRecords(tableFollow, func(key, element []byte) bool {
+		if len(key) == len(encodeRevokeElementKey(0)) && bytes.HasPrefix(key, []byte(revokeQueueKey)) {
+			for encodedID := range slices.Chunk(element[8:], 8) {
+				visit(mvcc.LeaseID(binary.BigEndian.Uint64(encodedID)), mvcc.Revision(binary.BigEndian.Uint64(element)))
+			}
+		}
+		return true
+	})
+}
+
+// DeleteRevokeQueue calls visit, which may be nil, with each queued lease.
+func DeleteRevokeQueue(writer *mvcc.Writer, visit func(mvcc.LeaseID) error) error {
 	queue, exists, err := readRevokeQueue(writer)
 	if !exists || err != nil {
 		return err
 	}
 	writer.DeleteRecord(tableFollow, []byte(revokeQueueKey))
-	return queue.removeElements(writer, a.followStatus.Revision, visit)
+	return queue.removeElements(writer, math.MaxInt64, visit)
+}
+
+// LeaseKeyReader is an mvcc.Store or an mvcc.Writer.
+type LeaseKeyReader interface {
+	VisitLeaseKeys(id mvcc.LeaseID, fromKey []byte, visit func(key []byte) bool) error
+}
+
+// HasLeaseKeys reports whether a key has the lease id.
+func HasLeaseKeys(reader LeaseKeyReader, id mvcc.LeaseID) (hasKeys bool, _ error) {
+	err := reader.VisitLeaseKeys(id, nil, func([]byte) bool {
+		hasKeys = true
+		return false
+	})
+	return hasKeys, err
 }
 
 // completePossibleRevokes removes the queued leases that have no key.
@@ -139,16 +167,12 @@ func (a *Applier) completePossibleRevokes(writer *mvcc.Writer) error {
 	// The removals follow the reads, each of which flushes the writer's changes.
 	hasKeys := map[mvcc.LeaseID]bool{}
 	var removedIDs []mvcc.LeaseID
-	err := a.deleteRevokeQueue(writer, func(id mvcc.LeaseID) error {
+	err := DeleteRevokeQueue(writer, func(id mvcc.LeaseID) error {
 		if _, isChecked := hasKeys[id]; isChecked || !a.HasLease(id) {
 			return nil
 		}
-		hasKeys[id] = false
-		err := writer.VisitLeaseKeys(id, nil, func([]byte) bool {
-			hasKeys[id] = true
-			return false
-		})
-		if !hasKeys[id] {
+		var err error
+		if hasKeys[id], err = HasLeaseKeys(writer, id); !hasKeys[id] {
 			removedIDs = append(removedIDs, id)
 		}
 		return err

@@ -1,0 +1,61 @@
+package backup
+
+import (
+	"context"
+	"maps"
+
+	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/transfer/snapshot"
+)
+
+// maxLookaheadSegmentCount limits the search for a listing of leases. Listings are at most a minute apart, and release 0.4.0 records none.
+const maxLookaheadSegmentCount = 128
+
+// removeDisprovedRevokes implements snapshot.ReplayOptions.RemoveDisprovedRevokes. It follows playSegments.
+func (p *player) removeDisprovedRevokes(ctx context.Context, revokes snapshot.PossibleRevokes) error {
+	undecided := maps.Clone(revokes)
+	decideRevoke := func(id mvcc.LeaseID, existenceRevision mvcc.Revision) {
+		if revision, isUndecided := undecided[id]; isUndecided && revision <= existenceRevision {
+			delete(revokes, id)
+		}
+		delete(undecided, id)
+	}
+	addRecord := func(record segmentRecord) {
+		for id, revision := range undecided {
+			if record.AllLeasesSince > max(p.base.firstIndex, p.leaseIndexes[id]) {
+				decideRevoke(id, 0)
+			} else if revision <= record.ConfirmedRevision {
+				decideRevoke(id, record.ConfirmedRevision)
+			}
+		}
+	}
+	addRecord(segmentRecord{ConfirmedRevision: p.confirmedRevision})
+	firstIndex := max(p.lastWholeIndex, p.base.firstIndex) + 1
+	lastIndex := min(max(firstIndex, p.previous.Index)+maxLookaheadSegmentCount, p.archive.getLastIndex())
+	for index := firstIndex; index <= lastIndex && len(undecided) > 0; index++ {
+		err := readSegment(ctx, p.Store, p.directory, index, func(s *segment) error {
+			if s.ChainIndex != p.previous.ChainIndex || s.ClusterID != p.previous.ClusterID {
+				clear(undecided)
+				return nil
+			}
+			err := s.visitChanges(func(change changes.Change) error {
+				if _, isUndecided := undecided[change.Lease]; isUndecided && change.Kind == changes.SetLease {
+					p.recordLeaseChange(change, index)
+				} else if change.Kind == changes.RemoveLease {
+					decideRevoke(change.Lease, change.Revision)
+				}
+				return nil
+			})
+			addRecord(s.segmentRecord)
+			return err
+		})
+		if isArchiveDefect(err) {
+			// The keys do not depend on that segment.
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
