@@ -122,13 +122,18 @@ func (p *player) playSegment(s *segment, apply func(changes.Change) error) error
 	// nextRevision is that of the first event after the target.
 	var nextRevision mvcc.Revision
 	firstRevision := p.revision + 1
+	// After a RemoveLease that follows the Point, a SetLease belongs to another grant of the ID.
+	isRemovedLater := map[mvcc.LeaseID]bool{}
 	err := s.visitChanges(func(change changes.Change) error {
 		switch {
 		case !change.IsEvent():
 			// The TTL of a key's lease follows the key.
-			if change.Kind == changes.SetLease || nextRevision == 0 && (!isAfterTime || isRecordedBy(change, p.Point.Time)) {
+			if change.Kind == changes.SetLease && !isRemovedLater[change.Lease] || nextRevision == 0 && (!isAfterTime || isRecordedBy(change, p.Point.Time)) {
 				p.recordLeaseChange(change, s.Index)
 				return apply(change)
+			} else if change.Kind == changes.RemoveLease {
+				isRemovedLater[change.Lease] = true
+				delete(p.lateLeaseIDs, change.Lease)
 			}
 		case change.Revision > p.target && nextRevision == 0:
 			nextRevision = change.Revision
