@@ -55,7 +55,7 @@ func newMigrateCutoverCommand() *cobra.Command {
 	fenceTimeout := command.Flags().Duration("fence-timeout", 5*time.Second, "Time after which a cutover that has not copied and compared the last changes removes its fence and fails")
 	stopTimeout := command.Flags().Duration("stop-timeout", 30*time.Second, "Time after --stop-source-command within which every member of etcd must have stopped. The default is raised to --fence-timeout. If etcd's peer URLs do not confirm its exit, writes pause this long, and at least 15s")
 	stopScript := command.Flags().String("stop-source-command", "", "Shell command that stops every member of the fenced source before the target serves. Required for etcd")
-	assumesUnchangedUsers := command.Flags().Bool("assume-unchanged-users", false, "Nobody changes etcd's users or roles during the cutover. Without it, an etcd that has had users or roles must get SIGTERM on all members at once")
+	assumesUnchangedUsers := command.Flags().Bool("assume-unchanged-users", false, "Nobody changes etcd's users or roles during the cutover. Without it, an etcd that has had users or roles needs reachable peer URLs, and the stop command of docs/migration.md")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *fenceTimeout < time.Second {
 			return fmt.Errorf("--fence-timeout (%s) must be at least 1s", *fenceTimeout)

@@ -10,7 +10,7 @@
 
 After SIGTERM, etcd refuses new calls but answers those that have begun. The cutover therefore opens 64 `AuthStatus` calls on each member beforehand, and sends their requests only while the member drains. If all members drain together, these checks follow the last change. Without such a check, the cutover does not promote if etcd has ever had a user or a role. The operator starts etcd and repeats it, or runs `promote`.
 
-**Cost.** Three calls to the source every 20 ms during the stop, and 64 idle calls for each endpoint. Such an etcd must get SIGTERM on all members at once, or the cutover needs `--assume-unchanged-users`; otherwise writes pause until the operator acts.
+**Cost.** Three calls to the source every 20 ms during the stop, and 64 idle calls for each endpoint. Such an etcd must get [a stop that allows a final check](final-check-beside-other-listeners.md), or the cutover needs `--assume-unchanged-users`; otherwise writes pause until the operator acts.
 
 **What remains.** The first user or role of an etcd, just before SIGKILL, or before a stop of one member after another costs etcd its quorum. The refusal would cover it too, but would then stall every such cutover of a cluster that uses no Auth; nothing can be enforced with that one change. etcd acknowledges it without a message to any other client, and nothing answers afterwards. Only prevention or etcd's disks could help, and its source (3.7.4) offers no prevention that an abort can undo:
 

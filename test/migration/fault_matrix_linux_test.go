@@ -167,12 +167,12 @@ func (c faultCase) runMigration(t *testing.T, binary string) {
 	if hasAuth {
 		sourceCommand = slices.Concat(sourceCommand, []string{"--bcrypt-cost=4"})
 	}
-	o := &operator{testbed: startTestbed(t, sourceCommand, leveeCommand, c.hasDirectPeers), stopSignal: syscall.SIGKILL}
+	o := &operator{testbed: startTestbed(t, sourceCommand, leveeCommand, c.hasDirectPeers), hasDirectPeers: c.hasDirectPeers, stopSignal: syscall.SIGKILL}
 	o.needsStopCommand = program != leveeSource || c.step.line == stopStartedLine || c.step.line == stopFinishedLine
 	var clientLogin login
 	if hasAuth {
 		o.enableAuth()
-		clientLogin = workloadLogin
+		clientLogin, o.needsFinalCheck = workloadLogin, program != leveeSource
 	}
 	o.migrator = newMigrator(t, binary, o.source.proxiedEndpoints, o.target.proxiedEndpoints, o.login.getFlags("--source-user")...)
 	require.True(t, o.waitForLine(o.startFollower(), "following the source"))

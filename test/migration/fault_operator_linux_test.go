@@ -24,6 +24,7 @@ const (
 	maxCutoverCount = 5
 	// The stop command prints these lines.
 	stopStartedLine, stopFinishedLine = "the stop command has started", "the stop command has sent its signals"
+	assumeUnchangedUsersFlag          = "--assume-unchanged-users"
 )
 
 // stoppingRemedy is one of the choices that docs/migration.md gives the operator in the phase changes.Stopping.
@@ -43,6 +44,10 @@ type operator struct {
 	// login is that of the commands. isUserRemoved means that the source has acknowledged removeUser.
 	login         login
 	isUserRemoved bool
+	// needsFinalCheck means that the source is an etcd with users, for which SIGKILL alone allows no promotion.
+	needsFinalCheck bool
+	// assumesUnchangedUsers means that a cutover has asked for assumeUnchangedUsersFlag, which it may need only without hasDirectPeers.
+	assumesUnchangedUsers, hasDirectPeers bool
 	// needsStopCommand is false for a cutover from Levee that leaves the source running.
 	needsStopCommand bool
 	stopSignal       syscall.Signal
@@ -140,6 +145,11 @@ func (o *operator) waitForCutover() {
 	if command.waitForExit() == nil {
 		require.Equal(o.t, changes.Promoted, o.login.readPhase(o.t, o.target.GetEndpoints()), "the cutover has reported a success")
 	}
+	for line := range command.lines {
+		if strings.Contains(line, assumeUnchangedUsersFlag) && !o.hasDirectPeers {
+			o.assumesUnchangedUsers = true
+		}
+	}
 }
 
 // restartKilledMembers requires that no member has exited by itself.
@@ -169,7 +179,9 @@ func (o *operator) waitForWrites() {
 
 // completeMigration returns once the target serves. Each step that does not promote it must let the source serve again.
 func (o *operator) completeMigration(remedy stoppingRemedy) {
-	o.stopSignal = syscall.SIGKILL
+	if o.stopSignal = syscall.SIGKILL; o.needsFinalCheck {
+		o.stopSignal = syscall.SIGTERM
+	}
 	if o.isUserRemoved && remedy == promoteRemedy {
 		// The cutover's message excludes `levee migrate promote` after a change of users.
 		remedy = repeatRemedy
@@ -203,7 +215,11 @@ func (o *operator) completeMigration(remedy stoppingRemedy) {
 		if phase != changes.Stopping || remedy == abortRemedy {
 			o.waitForWrites()
 		}
-		o.startCutover("--stop-timeout=15s", "--assume-unchanged-users")
+		flags := []string{"--stop-timeout=15s"}
+		if o.assumesUnchangedUsers {
+			flags = append(flags, assumeUnchangedUsersFlag)
+		}
+		o.startCutover(flags...)
 		o.waitForCutover()
 	}
 }

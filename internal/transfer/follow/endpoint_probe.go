@@ -54,10 +54,10 @@ func readHTTP[Result any](ctx context.Context, endpoint, path string, config *tl
 	return result, errors.Join(err, response.Body.Close())
 }
 
-// isRefusingConnections reports whether endpoint refuses a connection, or closes it at once as a proxy without a backend does.
+// isRefusingConnections reports whether endpoint refuses a connection, or closes it within timeout as a proxy without a backend does.
 // With acceptsUnreachable, any failure to connect counts, because the address and the name of a container end with its process.
-func isRefusingConnections(ctx context.Context, endpoint string, acceptsUnreachable bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, refusalTimeout)
+func isRefusingConnections(ctx context.Context, endpoint string, acceptsUnreachable bool, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	socket, err := dialEndpoint(ctx, endpoint)
 	if err == nil {

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/base/wait"
 )
@@ -38,22 +40,25 @@ type peerListener struct {
 	// hasExited means that the listener has closed a connection with a FIN after hasStopBegun, and that the last attempt to connect has failed.
 	// A firewall sends no FIN, and a proxy that resets its connections accepts new ones.
 	hasExited bool
+	// exitTime is when hasExited last became true.
+	exitTime time.Time
 }
 
 // startPeerMonitors sets m.peerListeners. Their goroutines end with ctx.
-func (m *memberMonitor) startPeerMonitors(ctx context.Context) {
+// It omits targetPeerURLs, because both clusters can advertise localhost, and TLS hides which one answers.
+func (m *memberMonitor) startPeerMonitors(ctx context.Context, targetPeerURLs []string) {
 	listeners := make(chan *peerListener)
 	urlCount := 0
 	for _, member := range m.members {
 		for _, url := range member.PeerURLs {
 			urlCount++
 			m.goroutines.Go(func() {
-				if !isPeerListenerOf(ctx, url, m.source.getClusterID()) {
+				if slices.Contains(targetPeerURLs, url) || !isPeerListenerOf(ctx, url, m.source.getClusterID()) {
 					listeners <- nil
 					return
 				}
 				listener := &peerListener{memberID: member.ID, url: url}
-				socket, _ := dialEndpoint(ctx, url) // monitorPeerListener tries again.
+				socket, _ := dialPeerListener(ctx, url) // monitorPeerListener tries again.
 				listeners <- listener
 				m.monitorPeerListener(ctx, listener, socket)
 			})
@@ -66,15 +71,47 @@ func (m *memberMonitor) startPeerMonitors(ctx context.Context) {
 	}
 }
 
+// readPeerURLs returns those of all members. It also works on a cluster that follows another.
+func (c *connection) readPeerURLs(ctx context.Context) (urls []string, _ error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
+	defer cancel()
+	response, err := callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) (*pb.MemberListResponse, error) {
+		return pb.NewClusterClient(member).MemberList(ctx, &pb.MemberListRequest{})
+	})
+	for _, member := range response.GetMembers() {
+		urls = append(urls, member.PeerURLs...)
+	}
+	return urls, err
+}
+
 // isPeerListenerOf reports whether url accepts connections. Without TLS it also compares clusterID, because
-// etcd's default, http://localhost:2380, names another program on another machine.
+// etcd's default, http://localhost:2380, names another program on another machine. With TLS it excludes a listener without TLS.
 func isPeerListenerOf(ctx context.Context, url string, clusterID uint64) bool {
 	if !strings.HasPrefix(url, "http://") {
 		socket, err := dialEndpoint(ctx, url)
-		return err == nil && socket.Close() == nil
+		if err != nil {
+			return false
+		} else if strings.HasPrefix(url, "https://") {
+			ctx, cancel := context.WithTimeout(ctx, refusalTimeout)
+			defer cancel()
+			// The command has no peer certificates, so the handshake fails with etcd too.
+			err = tls.Client(socket, &tls.Config{ServerName: "localhost", MinVersion: tls.VersionTLS12}).HandshakeContext(ctx)
+		}
+		_ = socket.Close() // A canceled handshake has closed it.
+		_, isPlaintext := errors.AsType[tls.RecordHeaderError](err)
+		return !isPlaintext
 	}
 	header, err := readHTTP(ctx, url, "/members", nil, func(response *http.Response) (http.Header, error) { return response.Header, nil })
 	return err == nil && header.Get("X-Etcd-Cluster-ID") == strconv.FormatUint(clusterID, 16)
+}
+
+// dialPeerListener sends a request without TLS. A silent connection would block the protocol detection of etcd 3.5, and so delay its exit by 5 s.
+func dialPeerListener(ctx context.Context, url string) (net.Conn, error) {
+	socket, err := dialEndpoint(ctx, url)
+	if host, isPlaintext := strings.CutPrefix(url, "http://"); err == nil && isPlaintext {
+		_, _ = fmt.Fprintf(socket, "GET /version HTTP/1.1\r\nHost: %s\r\n\r\n", host) // The next read reports a failed connection.
+	}
+	return socket, err
 }
 
 // monitorPeerListener maintains listener.hasExited. It opens each connection before it closes the previous one, which is socket or nil at first.
@@ -82,7 +119,7 @@ func (m *memberMonitor) monitorPeerListener(ctx context.Context, listener *peerL
 	openTime, hasClosed := time.Now(), false
 	closeSocket := func() {
 		if socket != nil {
-			_ = socket.Close() // Nothing was written.
+			_ = socket.Close() // No result depends on what was written.
 			socket = nil
 		}
 	}
@@ -98,12 +135,15 @@ func (m *memberMonitor) monitorPeerListener(ctx context.Context, listener *peerL
 			closeSocket()
 		}
 		dialTime := time.Now()
-		next, err := dialEndpoint(ctx, listener.url)
+		next, err := dialPeerListener(ctx, listener.url)
 		if err == nil {
 			closeSocket()
 			socket, openTime = next, dialTime
 		}
 		m.mutex.Lock()
+		if !listener.hasExited {
+			listener.exitTime = time.Now()
+		}
 		listener.hasExited = hasClosed && err != nil && ctx.Err() == nil
 		m.mutex.Unlock()
 		m.changed.Notify()
@@ -126,11 +166,15 @@ func readUntilClosed(ctx context.Context, socket net.Conn, duration time.Duratio
 // findMemberWithoutListenerLocked returns a member that has no peer listener for which isMatch, or nil.
 func (m *memberMonitor) findMemberWithoutListenerLocked(isMatch func(*peerListener) bool) *pb.Member {
 	for _, member := range m.members {
-		if !slices.ContainsFunc(m.peerListeners, func(listener *peerListener) bool { return listener.memberID == member.ID && isMatch(listener) }) {
+		if !m.hasListenerLocked(member, isMatch) {
 			return member
 		}
 	}
 	return nil
+}
+
+func (m *memberMonitor) hasListenerLocked(member *pb.Member, isMatch func(*peerListener) bool) bool {
+	return slices.ContainsFunc(m.peerListeners, func(listener *peerListener) bool { return listener.memberID == member.ID && isMatch(listener) })
 }
 
 // waitUntilExited follows waitUntilStopped. Without a proof of every exit, it waits for timeout, and at least minDrainDuration.
@@ -149,7 +193,8 @@ func (m *memberMonitor) waitUntilExited(ctx context.Context, timeout time.Durati
 		err = m.waitUntil(ctx, timeout-refusalTimeout, checkExitedLocked)
 	}
 	for _, listener := range m.peerListeners {
-		if err != nil && !isRefusingConnections(ctx, listener.url, true) && ctx.Err() == nil {
+		// HAProxy keeps a connection for 3 s while it retries a backend that has exited.
+		if err != nil && !isRefusingConnections(ctx, listener.url, true, maxPeerConnectionAge) && ctx.Err() == nil {
 			return fmt.Errorf("the source still keeps connections to its peer URL %s open, %s after it has closed those of this command", listener.url, timeout)
 		}
 	}

@@ -53,7 +53,7 @@ type endpointState struct {
 }
 
 // startMemberMonitor returns once each of members has answered at an endpoint of s. After a success, the caller must call stopMonitoring.
-func startMemberMonitor(ctx context.Context, s *source, members []*pb.Member) (*memberMonitor, error) {
+func startMemberMonitor(ctx context.Context, s *source, members []*pb.Member, targetPeerURLs []string) (*memberMonitor, error) {
 	m := &memberMonitor{source: s, stopRequested: make(chan struct{}), changed: wait.NewSignal(), endpoints: make([]endpointState, len(s.clients))}
 	// A member without client URLs has never joined the cluster.
 	m.members = slices.DeleteFunc(slices.Clone(members), func(member *pb.Member) bool { return len(member.ClientURLs) == 0 })
@@ -73,7 +73,7 @@ func startMemberMonitor(ctx context.Context, s *source, members []*pb.Member) (*
 		m.stopMonitoring()
 		return nil, err
 	}
-	m.startPeerMonitors(monitorContext)
+	m.startPeerMonitors(monitorContext, targetPeerURLs)
 	return m, nil
 }
 
@@ -151,7 +151,7 @@ func (m *memberMonitor) monitorEndpoint(ctx context.Context, index int, client *
 		select {
 		case <-m.stopRequested:
 			_, isOtherCluster := errors.AsType[*otherClusterError](err)
-			isRefusing := isOtherCluster || isRefusingConnections(ctx, client.Endpoints()[0], hasClosedStreams)
+			isRefusing := isOtherCluster || isRefusingConnections(ctx, client.Endpoints()[0], hasClosedStreams, refusalTimeout)
 			m.updateEndpoint(index, func(state *endpointState) { state.isRefusing = isRefusing })
 			_ = wait.SleepFor(ctx, retryInterval) // The loop's condition checks ctx.
 		default:

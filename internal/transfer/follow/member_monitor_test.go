@@ -41,7 +41,7 @@ func TestUnreachableMemberHasStoppedOnlyIfItClosedItsStreamDuringTheStop(t *test
 			c, err := openConnection(sourceRole, Cluster{Endpoints: endpoints}, &reporter{output: io.Discard})
 			require.NoError(t, err)
 			defer c.close()
-			monitor, err := startMemberMonitor(t.Context(), &source{connection: c}, []*pb.Member{{ID: 1, ClientURLs: endpoints}})
+			monitor, err := startMemberMonitor(t.Context(), &source{connection: c}, []*pb.Member{{ID: 1, ClientURLs: endpoints}}, nil)
 			require.NoError(t, err)
 			defer monitor.stopMonitoring()
 

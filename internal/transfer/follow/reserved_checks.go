@@ -75,7 +75,7 @@ func (r *reservedChecks) checkDrainingEndpoint(ctx context.Context, index int, e
 	}
 	for _, call := range r.calls[index] {
 		startTime, actual := time.Now(), &pb.AuthStatusResponse{}
-		isFinal := !slices.ContainsFunc(r.clients, func(client *clientv3.Client) bool {
+		isInDrain := !slices.ContainsFunc(r.clients, func(client *clientv3.Client) bool {
 			return client.ActiveConnection().GetState() == connectivity.Ready
 		})
 		_ = call.SendMsg(&pb.AuthStatusRequest{}) // RecvMsg reports a failed call.
@@ -83,7 +83,7 @@ func (r *reservedChecks) checkDrainingEndpoint(ctx context.Context, index int, e
 			if err = compareAuthStatuses(actual, expected); err != nil {
 				err = fmt.Errorf("%w: %w", errSourceChanged, err)
 			}
-			results.addResult(startTime, isFinal, err)
+			results.addResult(startTime, isInDrain, err)
 		} else if isTokenError(err) || errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
 			results.addTokenRefusal(startTime)
 		}
@@ -100,21 +100,21 @@ type stopChecks struct {
 	mutex sync.Mutex
 	// change is nil, or the first errSourceChanged.
 	change error
-	// lastCheckTime is the start of the last check that found no change. hasFinalCheck means that one began while no endpoint accepted calls.
-	lastCheckTime time.Time
-	hasFinalCheck bool
+	// lastCheckTime is the start of the last check that found no change. isLastCheckInDrain means that it began while no endpoint accepted calls.
+	lastCheckTime      time.Time
+	isLastCheckInDrain bool
 	// lastRefusalTime is the start of the last reserved call whose token was refused, as after its expiry or a change of its user.
 	lastRefusalTime time.Time
 }
 
-func (s *stopChecks) addResult(startTime time.Time, isFinal bool, err error) {
+func (s *stopChecks) addResult(startTime time.Time, isInDrain bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if errors.Is(err, errSourceChanged) && s.change == nil {
 		s.change = err
 		s.cancelStop(err)
 	} else if err == nil && startTime.After(s.lastCheckTime) {
-		s.lastCheckTime, s.hasFinalCheck = startTime, isFinal
+		s.lastCheckTime, s.isLastCheckInDrain = startTime, isInDrain
 	}
 }
 

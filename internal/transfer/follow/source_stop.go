@@ -20,9 +20,6 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// initialAuthRevision is that of an etcd that has never had a user or a role.
-const initialAuthRevision = 1
-
 var (
 	// ErrStopCommandRequired reports a cutover from etcd without CutoverOptions.StopSource.
 	ErrStopCommandRequired = errors.New("a cutover from etcd needs --stop-source-command, because a fenced etcd answers stale reads and renews leases")
@@ -31,8 +28,6 @@ var (
 	// errStopUnobserved means that etcd, which accepts changes of users under its fence, may have accepted one after the last check.
 	errStopUnobserved = fmt.Errorf("the source has stopped, but this command could not check its users and roles for over %s before that; "+
 		"if they may have changed then, start the source again and repeat the cutover", maxSilenceDuration)
-	errNoFinalCheck = errors.New("the source has stopped, and has answered no check of its users and roles after it had stopped accepting changes of them; " +
-		"if they may have changed, start the source again and repeat the cutover with a command that sends SIGTERM to all members at once, and SIGKILL a second later")
 	errStopTokenRefused = errors.New("the source has stopped, and has refused this command's token in the last check of its users and roles; " +
 		"if they may have changed, start the source again and repeat the cutover")
 )
@@ -123,12 +118,14 @@ func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expe
 		return errStopUnobserved
 	case checks.lastRefusalTime.After(checks.lastCheckTime):
 		return errStopTokenRefused
-	case !checks.hasFinalCheck && expected.auth.AuthRevision > initialAuthRevision:
+	case monitor.isLastCheckFinal(checks):
+		return nil
+	case options.needsFinalCheck(expected.auth):
 		return errNoFinalCheck
-	case !checks.hasFinalCheck:
+	default:
 		m.reporter.reportStepf("etcd answered no check after it had stopped accepting calls: repeat any change of its users or roles that was made as it stopped")
+		return nil
 	}
-	return nil
 }
 
 // connectToAllMembers also connects to the members that the source's endpoints omit.

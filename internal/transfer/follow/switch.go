@@ -37,9 +37,16 @@ func (c *copier) switchClusters(ctx context.Context, options CutoverOptions) (Cu
 	if s.allMembers = allMembers; err == nil {
 		defer allMembers.close()
 	}
+	var targetPeerURLs []string
 	if err == nil && !c.source.isLevee {
-		if s.monitor, err = startMemberMonitor(ctx, allMembers, members); err == nil {
+		targetPeerURLs, err = c.target.readPeerURLs(ctx)
+	}
+	if err == nil && !c.source.isLevee {
+		if s.monitor, err = startMemberMonitor(ctx, allMembers, members, targetPeerURLs); err == nil {
 			defer s.monitor.stopMonitoring()
+			err = s.checkStopObservable(ctx)
+		}
+		if err == nil {
 			s.reserved = s.monitor.reserveChecks(ctx)
 			defer s.reserved.cancelCalls()
 		}
