@@ -20,6 +20,16 @@ func RemoveHistoryID(path string) error {
 	return editSegmentRecord(path, func(record *segmentRecord) { record.HistoryID = 0 })
 }
 
+// RemoveListings rewrites the segment at path without the evidence of listings and the start times of reads, as release 0.4.0 writes it.
+func RemoveListings(path string) error {
+	return editSegmentRecord(path, func(record *segmentRecord) {
+		record.ConfirmedRevision, record.AllLeasesSince = 0, 0
+		for index := range record.TimeMarks {
+			record.TimeMarks[index].StartTime = time.Time{}
+		}
+	})
+}
+
 // CopyIDs gives the segment at path the cluster ID and the history ID of that at sourcePath.
 func CopyIDs(path, sourcePath string) error {
 	var source segmentRecord

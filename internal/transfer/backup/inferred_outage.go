@@ -1,15 +1,13 @@
 package backup
 
 import (
-	"slices"
-
 	"levee.example/levee/internal/transfer/changes"
 )
 
 // inferOutage sets the OutageTime of a segment of release 0.4.0 that has users or tenants and spans more than maxSettingsAge.
 // That release records neither their time nor outages, so they can have changed at any time since the segment previous.
 func (s *segment) inferOutage(previous segmentRecord) error {
-	isTimed := slices.ContainsFunc(s.TimeMarks, func(mark timeMark) bool { return !mark.StartTime.IsZero() })
+	isTimed := s.hasTimedMark()
 	if isTimed || previous.Index == 0 || s.Index == s.ChainIndex || s.EndTime.Sub(previous.EndTime) <= maxSettingsAge {
 		return nil
 	}

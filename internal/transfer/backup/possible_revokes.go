@@ -30,13 +30,21 @@ func (p *player) removeDisprovedRevokes(ctx context.Context, revokes snapshot.Po
 			}
 		}
 	}
+	if len(p.previous.TimeMarks) > 0 && !p.previous.hasTimedMark() {
+		// Release 0.4.0 records no listings, so only a later RemoveLease shows a revoke.
+		defer func() {
+			for id := range undecided {
+				delete(revokes, id)
+			}
+		}()
+	}
 	addRecord(segmentRecord{ConfirmedRevision: p.confirmedRevision})
 	firstIndex := max(p.lastWholeIndex, p.base.firstIndex) + 1
 	lastIndex := min(max(firstIndex, p.previous.Index)+maxLookaheadSegmentCount, p.archive.getLastIndex())
 	for index := firstIndex; index <= lastIndex && len(undecided) > 0; index++ {
 		err := readSegment(ctx, p.Store, p.directory, index, func(s *segment) error {
 			if s.ChainIndex != p.previous.ChainIndex || s.ClusterID != p.previous.ClusterID {
-				clear(undecided)
+				lastIndex = index
 				return nil
 			}
 			err := s.visitChanges(func(change changes.Change) error {

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -89,4 +90,21 @@ func TestRestoreKeepsALeaseThatWasListedAfterTheDeletionOfItsLastKey(t *testing.
 	f.waitForPolls()
 	stopRecording()
 	f.requireRestoredLeases(revision, laterRevokedID, liveID)
+}
+
+func TestArchiveWithoutListingsKeepsALeaseThatItDoesNotRemove(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	liveID, revokedID := f.grantLeaseWithKeys("unlocked"), f.grantLeaseWithKeys("lock")
+	stopRecording := f.startRecording()
+	f.waitForPolls()
+	f.deleteKeys("unlocked")
+	f.revokeLeases(revokedID)
+	revision := f.putKey("next", "")
+	f.waitForPolls()
+	stopRecording()
+	for _, name := range f.listObjects("changes") {
+		require.NoError(t, backup.RemoveListings(filepath.Join(f.path, name)))
+	}
+	f.requireRestoredLeases(revision, liveID)
 }

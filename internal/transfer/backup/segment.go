@@ -79,6 +79,11 @@ func (r segmentRecord) getCompleteRevision() mvcc.Revision {
 	return r.LastRevision
 }
 
+// hasTimedMark is false for every segment of release 0.4.0.
+func (r segmentRecord) hasTimedMark() bool {
+	return slices.ContainsFunc(r.TimeMarks, func(mark timeMark) bool { return !mark.StartTime.IsZero() })
+}
+
 // isRollbackOf reports whether the cluster of earlier may have started from an old disk before r.
 func (r segmentRecord) isRollbackOf(earlier segmentRecord) bool {
 	if earlier.HistoryID == 0 {

@@ -128,7 +128,7 @@ func TestCutoverChecksWhichClustersItWasGiven(t *testing.T) {
 	wrongSource := newOptions(t, other, p.target)
 	require.ErrorContains(t, getError(follow.CutOver(t.Context(), wrongSource)), "promoted earlier as a copy of cluster")
 	require.ErrorContains(t, getError(follow.Follow(t.Context(), wrongSource.Options)), "promoted earlier as a copy of cluster")
-	p.unfenceSource()
+	require.NoError(t, getError(follow.UnfenceCluster(t.Context(), newOptions(t, p.source, p.target).Source, t.Output())))
 	require.ErrorContains(t, getError(follow.CutOver(t.Context(), p.options)), "the source accepts writes too")
 }
 
