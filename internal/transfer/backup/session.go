@@ -41,6 +41,8 @@ type session struct {
 	headWriter headWriter
 	// endedPollTime is pollTimes.getOldest at the end of the last segment. It belongs to the goroutine of uploadSegments.
 	endedPollTime time.Time
+	// startTime precedes every read of the session.
+	startTime time.Time
 
 	mutex  sync.Mutex
 	writer *segmentWriter
@@ -60,6 +62,8 @@ type session struct {
 	newestSnapshot          Snapshot
 	leases                  leaseTable
 	leaseEvidence           leaseEvidence
+	// firstSnapshotMark is zero, unless the session has stored the archive's first snapshot. That has every write from before its Time.
+	firstSnapshotMark timeMark
 }
 
 func newSession(r *recorder, open segmentRecord, archive *catalog) (*session, error) {
@@ -72,7 +76,7 @@ func newSession(r *recorder, open segmentRecord, archive *catalog) (*session, er
 		head:           head{LastIndex: open.Index - 1, CompleteTime: archive.head.CompleteTime, IsStandby: archive.head.IsStandby, SnapshotName: archive.head.SnapshotName},
 		newestSnapshot: archive.getNewestSnapshot(), isStandby: archive.head.IsStandby, lastMarkTime: archive.head.CompleteTime,
 	}
-	s.leaseEvidence = newLeaseEvidence(open)
+	s.leaseEvidence, s.startTime = newLeaseEvidence(open), time.Now().UTC()
 	s.headWriter.recorder, s.headWriter.last = r, s.head
 	s.storedIndex.Store(int64(s.head.LastIndex))
 	if open.Index == open.ChainIndex {
@@ -260,6 +264,9 @@ func (s *session) advanceHead(stored segmentRecord) {
 	defer s.mutex.Unlock()
 	if s.newestSnapshot.firstIndex > 0 {
 		s.head.SnapshotName = s.newestSnapshot.GetName()
+	}
+	if s.head.CompleteTime.IsZero() {
+		s.head.CompleteTime, s.head.IsStandby = s.firstSnapshotMark.Time, s.firstSnapshotMark.IsStandby
 	}
 	for ; !s.hasUncoveredTimeLocked() && len(s.pendingReads) > 0 && s.pendingReads[0].Revision <= stored.getCompleteRevision(); s.pendingReads = s.pendingReads[1:] {
 		if s.newestSnapshot.firstIndex >= stored.ChainIndex && !s.endedPollTime.IsZero() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"levee.example/levee/internal/base/wait"
@@ -49,6 +50,10 @@ func (s *session) takeSnapshot(ctx context.Context) (err error) {
 	s.reportLostObjects(&archive)
 	taken, path := Snapshot{firstIndex: segmentIndex(s.storedIndex.Load())}, filepath.Join(s.WorkDirectory, "snapshot")
 	defer func() { err = errors.Join(err, os.RemoveAll(path)) }()
+	read, err := s.reader.ReadCompleteRevision(ctx)
+	if err != nil {
+		return err
+	}
 	if err := s.reader.DownloadSnapshot(ctx, path); err != nil {
 		return err
 	}
@@ -69,6 +74,11 @@ func (s *session) takeSnapshot(ctx context.Context) (err error) {
 	s.metrics.recordSnapshot(taken.Time)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.newestSnapshot.firstIndex == 0 {
+		// A later segment can replace the snapshot's leases and tenants by those of any read since s.startTime.
+		s.firstSnapshotMark = timeMark{Time: slices.MinFunc([]time.Time{s.startTime, read.Time.UTC()}, time.Time.Compare), IsStandby: read.IsStandby}
+		s.segmentFull.Notify()
+	}
 	s.newestSnapshot = taken
 	return nil
 }
