@@ -77,6 +77,8 @@ func Record(ctx context.Context, options RecordOptions) (err error) {
 			return nil
 		case isCompacted:
 			r.logger.Warn("starting again with a snapshot; the archive will lack the revisions before it", "cause", err)
+		case errors.Is(err, errServingClusterFound):
+			r.logger.Warn("selecting the cluster again", "cause", err)
 		case !r.hasWrittenHead || errors.Is(err, ErrOtherWriter) || errors.Is(err, ErrOtherCluster):
 			return err
 		default:

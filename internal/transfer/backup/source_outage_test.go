@@ -29,27 +29,49 @@ func (d *textDetector) Write(line []byte) (int, error) {
 	return d.Writer.Write(line)
 }
 
-func TestCommandWaitsForItsSourceAlthoughAStandbyAnswers(t *testing.T) {
-	t.Parallel()
-	f, standby := newFixture(t), membertest.StartCluster(t, 1)[0]
-	response, err := f.client.Put(t.Context(), "key", "")
-	require.NoError(t, err)
+// startStandby returns a standby of f.member that has revision 1.
+func (f *fixture) startStandby() *membertest.Member {
+	standby := membertest.StartCluster(f.t, 1)[0]
+	response, err := f.client.Put(f.t.Context(), "key", "")
+	require.NoError(f.t, err)
 	connection := standby.NewClient().ActiveConnection()
 	for _, request := range []changes.Request{
 		{Header: changes.Header{Action: changes.StartSession, SourceClusterID: response.Header.ClusterId}},
 		{Header: changes.Header{Action: changes.AppendBatch, Session: 1}, Batch: changes.Batch(nil).Append(changes.Change{Kind: changes.EndSnapshot, Revision: 1})},
 	} {
 		// A new cluster refuses a session until it has format version 4.
-		require.Eventually(t, func() bool {
-			return connection.Invoke(t.Context(), changes.FullMethodName, wrapperspb.Bytes(request.AppendTo(nil)), &wrapperspb.BytesValue{}) == nil
+		require.Eventually(f.t, func() bool {
+			return connection.Invoke(f.t.Context(), changes.FullMethodName, wrapperspb.Bytes(request.AppendTo(nil)), &wrapperspb.BytesValue{}) == nil
 		}, waitTimeout, 10*time.Millisecond)
 	}
+	return standby
+}
+
+func TestCommandWaitsForItsSourceAlthoughAStandbyAnswers(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	standby := f.startStandby()
 	output := &textDetector{Writer: t.Output(), text: "is its standby"}
 	f.options.Output, f.options.Cluster.Endpoints = output, []string{f.member.ClientURL, standby.ClientURL}
 	f.startRecording()
 
 	f.member.Stop()
 	f.waitUntil(output.isFound.Load)
+	f.member.Start()
+	f.member.WaitUntilReady()
+	f.client = f.member.NewClient()
+	revision := f.putKey("later", "")
+	f.waitUntilArchived()
+	require.Equal(t, revision, f.extractRevision(backup.Point{}))
+}
+
+func TestCommandThatStartsOnAStandbyMovesToTheSourceWhenThatReturns(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.options.Cluster.Endpoints = []string{f.member.ClientURL, f.startStandby().ClientURL}
+	f.member.Stop()
+	f.startRecordingWithoutWaiting()
+
 	f.member.Start()
 	f.member.WaitUntilReady()
 	f.client = f.member.NewClient()
