@@ -20,10 +20,10 @@ func (p *player) playLateLeases(ctx context.Context, apply func(changes.Change) 
 			}
 			p.previous = s.segmentRecord
 			return s.visitChanges(func(change changes.Change) error {
-				if _, isLate := p.lateLeaseIDs[change.Lease]; isLate && change.Kind == changes.SetLease {
-					return apply(change)
-				} else if change.Kind == changes.RemoveLease {
+				if change.Kind == changes.RemoveLease || isGrantedAfter(change, p.revision) {
 					delete(p.lateLeaseIDs, change.Lease)
+				} else if _, isLate := p.lateLeaseIDs[change.Lease]; isLate && change.Kind == changes.SetLease {
+					return apply(change)
 				}
 				return nil
 			})

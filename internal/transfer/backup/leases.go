@@ -50,6 +50,8 @@ type recordedLease struct {
 	// tenantName is the last owner that was recorded. It is current if isOwnerRead.
 	tenantName  string
 	isOwnerRead bool
+	// isOutdated means that a recheck has read another TTL or owner.
+	isOutdated bool
 }
 
 // listingsPerProvisionalRead separates the reads of a TTL that may be provisional, because it may be final too.
@@ -62,8 +64,8 @@ func newLeaseTable(open segmentRecord) leaseTable {
 }
 
 func (t *leaseTable) addKey(put changes.Change) {
-	// A new key can belong to a later grant of the same ID.
-	if _, isRecorded := t.recorded[put.Lease]; put.Lease != mvcc.NoLease && (!isRecorded || put.Version == 1) {
+	// Any Put can belong to a later grant of the same ID.
+	if put.Lease != mvcc.NoLease {
 		t.unreadIDs[put.Lease] = unreadLease{firstRevision: cmp.Or(t.unreadIDs[put.Lease].firstRevision, put.Revision), lastRevision: put.Revision}
 	}
 }
@@ -134,6 +136,7 @@ func (s *session) readLeases(ctx context.Context, request leaseRequest, consume 
 // addLeasesLocked also records the TTLs of a batch that has failed, because a key whose lease has none expires early.
 func (s *session) addLeasesLocked(batch leaseBatch) {
 	for index, id := range batch.ids {
+		earlierGrantRevision := s.getEarlierGrantRevisionLocked(id, batch.ttlSeconds[index])
 		if batch.isComplete {
 			s.leases.markRead(id, batch.revision)
 		}
@@ -146,7 +149,8 @@ func (s *session) addLeasesLocked(batch leaseBatch) {
 			lease.tenantName = batch.tenantNames[index]
 		}
 		if lease.ttlSeconds != previous.ttlSeconds || lease.tenantName != previous.tenantName {
-			_ = s.addChangeLocked(changes.Change{Kind: changes.SetLease, Lease: id, TTLSeconds: lease.ttlSeconds, Key: []byte(lease.tenantName)}) // writeErr has the error.
+			change := changes.Change{Kind: changes.SetLease, Lease: id, Revision: earlierGrantRevision, TTLSeconds: lease.ttlSeconds, Key: []byte(lease.tenantName)}
+			_ = s.addChangeLocked(change) // writeErr has the error.
 		}
 		s.leases.recorded[id] = lease
 	}
@@ -232,7 +236,7 @@ func (s *session) listUnrecordedLeases(ctx context.Context) (request leaseReques
 		}
 		switch _, isRequested := s.leases.unreadIDs[id]; {
 		case isRequested:
-		case !isRecorded || s.leases.listingCount%listingsPerProvisionalRead == 0 && s.reader.MayBeProvisional(lease.ttlSeconds):
+		case !isRecorded || lease.isOutdated || s.leases.listingCount%listingsPerProvisionalRead == 0 && s.reader.MayBeProvisional(lease.ttlSeconds):
 			request.ids = append(request.ids, id)
 		case !lease.isOwnerRead:
 			ownerlessIDs = append(ownerlessIDs, id)

@@ -128,10 +128,11 @@ func (p *player) playSegment(s *segment, apply func(changes.Change) error) error
 		switch {
 		case !change.IsEvent():
 			// The TTL of a key's lease follows the key.
-			if change.Kind == changes.SetLease && !isRemovedLater[change.Lease] || nextRevision == 0 && (!isAfterTime || isRecordedBy(change, p.Point.Time)) {
+			isLaterGrant := isGrantedAfter(change, p.target)
+			if change.Kind == changes.SetLease && !isLaterGrant && !isRemovedLater[change.Lease] || nextRevision == 0 && (!isAfterTime || isRecordedBy(change, p.Point.Time)) {
 				p.recordLeaseChange(change, s.Index)
 				return apply(change)
-			} else if change.Kind == changes.RemoveLease {
+			} else if change.Kind == changes.RemoveLease || isLaterGrant {
 				isRemovedLater[change.Lease] = true
 				delete(p.lateLeaseIDs, change.Lease)
 			}
@@ -158,6 +159,11 @@ func (p *player) playSegment(s *segment, apply func(changes.Change) error) error
 		clear(p.lateLeaseIDs)
 	}
 	return err
+}
+
+// isGrantedAfter reports whether change is the SetLease of a repeated grant to which no key belongs at revision.
+func isGrantedAfter(change changes.Change, revision mvcc.Revision) bool {
+	return change.Kind == changes.SetLease && change.Revision >= revision
 }
 
 // playSettings is playSegment for a segment whose events all follow the target.

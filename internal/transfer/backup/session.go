@@ -100,7 +100,7 @@ func (s *session) run(ctx context.Context) error {
 	})
 	group.Go(func() error { return s.uploadSegments(ctx, uploadContext) })
 	group.Go(func() error { return s.headWriter.renewHead(ctx, uploadContext) })
-	for _, task := range []func(context.Context) error{s.recordTimeMarks, s.recordLeases, s.recordAuthChanges, s.recordTenantChanges, s.takeSnapshots, s.probeServingCluster} {
+	for _, task := range []func(context.Context) error{s.recordTimeMarks, s.recordLeases, s.recheckLeases, s.recordAuthChanges, s.recordTenantChanges, s.takeSnapshots, s.probeServingCluster} {
 		group.Go(func() error { return task(ctx) })
 	}
 	return group.Wait()

@@ -32,7 +32,8 @@ const (
 	SkipRevisions Kind = 5
 	// Compact raises the compaction revision to Revision.
 	Compact Kind = 6
-	// SetLease creates Lease, or replaces its TTLSeconds. In an archive, Key is the name of its tenant, unless it is empty.
+	// SetLease creates Lease, or replaces its TTLSeconds. In an archive, Key is the name of its tenant, unless it is empty,
+	// and the keys up to Revision belong to an earlier grant.
 	SetLease Kind = 7
 	// RemoveLease removes Lease, whose keys earlier changes have deleted. In an archive, it has existed after Revision.
 	RemoveLease Kind = 8
