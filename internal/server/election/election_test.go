@@ -29,6 +29,7 @@ type client struct {
 	*clientv3.Client
 	t         *testing.T
 	ctx       context.Context
+	member    *membertest.Member
 	locks     v3lockpb.LockClient
 	elections v3electionpb.ElectionClient
 }
@@ -37,7 +38,9 @@ func newClient(t *testing.T, member *membertest.Member) *client {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	c := member.NewClient()
-	return &client{Client: c, t: t, ctx: ctx, locks: v3lockpb.NewLockClient(c.ActiveConnection()), elections: v3electionpb.NewElectionClient(c.ActiveConnection())}
+	return &client{
+		Client: c, t: t, ctx: ctx, member: member, locks: v3lockpb.NewLockClient(c.ActiveConnection()), elections: v3electionpb.NewElectionClient(c.ActiveConnection()),
+	}
 }
 
 func (c *client) requireSuccess(_ any, err error) {

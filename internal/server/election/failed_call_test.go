@@ -16,25 +16,24 @@ import (
 	"levee.example/levee/internal/server/election"
 	"levee.example/levee/internal/server/election/v3electionpb"
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/server/rpc"
 )
 
-// runInterceptedCampaign runs a Campaign outside the member. Each of its Txns passes through intercept, which may execute it.
+// runInterceptedCampaign runs a Campaign on the member's handler. Each of its Txns passes through intercept, which may execute it.
 func (c *client) runInterceptedCampaign(ctx context.Context, leaseID int64, intercept func(request *pb.TxnRequest, execute func() error) error) error {
+	txn := api.IndexMethods(c.member.GetRoutes().Handlers)[pb.KV_Txn_FullMethodName]
 	serve := func(stream api.Stream) error {
-		request, response := new(pb.TxnRequest), new(pb.TxnResponse)
+		request := new(pb.TxnRequest)
 		if _, err := stream.Receive(request); err != nil {
 			return err
 		}
-		if err := intercept(request, func() (err error) {
-			response, err = pb.NewKVClient(c.ActiveConnection()).Txn(stream.Context(), request)
-			return err
-		}); err != nil {
-			return err
-		}
-		return stream.Send(response)
+		return intercept(request, func() error {
+			if err := stream.Context().Err(); err != nil {
+				return err
+			}
+			return txn.Serve(stream)
+		})
 	}
-	methods := []api.Method{{Method: rpc.Method{FullName: pb.KV_Txn_FullMethodName}, Serve: serve}}
+	methods := []api.Method{{Method: txn.Method, Serve: serve}}
 	return election.AcquireName(ctx, methods, &v3electionpb.CampaignRequest{Name: []byte(name), Lease: leaseID, Value: []byte("late")})
 }
 

@@ -74,7 +74,7 @@ func (c *client) requireNameIsHeld(duration time.Duration) {
 	}
 }
 
-// Mutex and Election use an existing key of their lease without a write, so no comparison shows that they have done so.
+// Mutex and Election use an existing key of their lease without a write, so only the record of service keys shows that they have done so.
 func TestCallThatHasFailedDeletesNoKeyOfTheConcurrencyPackage(t *testing.T) {
 	t.Parallel()
 	for typeName, test := range map[string]struct {
@@ -120,17 +120,51 @@ func TestCallThatLosesItsQuorumLeavesNoKey(t *testing.T) {
 	})
 }
 
-// etcd deletes that key too.
 func TestCanceledCallDeletesNoKeyOfAMutex(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "two clients hold the name", func(t *testing.T) {
-		c := newClient(t, membertest.StartCluster(t, 1)[0])
-		leaseID := c.grantLease()
-		c.runLateCampaign(leaseID, 1, func() {
-			require.NoError(t, concurrency.NewMutex(c.newSession(leaseID), name).Lock(c.ctx))
-		})
-		c.requireNameIsHeld(0)
+	c := newClient(t, membertest.StartCluster(t, 1)[0])
+	leaseID := c.grantLease()
+	c.runLateCampaign(leaseID, 1, func() {
+		require.NoError(t, concurrency.NewMutex(c.newSession(leaseID), name).Lock(c.ctx))
 	})
+	c.requireNameIsHeld(0)
+}
+
+func TestCanceledCallDeletesNoKeyOfAnElection(t *testing.T) {
+	t.Parallel()
+	c := newClient(t, membertest.StartCluster(t, 1)[0])
+	leaseID := c.grantLease()
+	c.runLateCampaign(leaseID, 1, func() {
+		// With another value, the Election would write the key.
+		require.NoError(t, concurrency.NewElection(c.newSession(leaseID), name).Campaign(c.ctx, "late"))
+	})
+	c.requireNameIsHeld(0)
+}
+
+// The call writes the key after the Election has created or adopted it. An Election does not read its key after its wait.
+func TestCanceledCallDeletesNoKeyOfAnElectionThatAlreadyWaits(t *testing.T) {
+	t.Parallel()
+	for _, isAdopted := range []bool{false, true} {
+		members := membertest.StartCluster(t, 1)
+		w := &waitingLock{client: newClient(t, members[0]), members: members}
+		w.holderID, w.waiterID = w.grantLease(), w.grantLease()
+		require.NoError(t, <-w.startLock(w.ctx, w.holderID))
+		var elected <-chan error
+		startElection := func() {
+			candidate := concurrency.NewElection(w.newSession(w.waiterID), name)
+			elected = startCall(func() (any, error) { return nil, candidate.Campaign(w.ctx, "late") })
+			w.waitForWatchers(1)
+		}
+		if isAdopted {
+			w.runLateCampaign(w.waiterID, 1, startElection)
+		} else {
+			startElection()
+		}
+		w.runLateCampaign(w.waiterID, 2, func() {})
+		require.NoError(t, w.releaseLock(w.holderID))
+		require.NoError(t, <-elected)
+		w.requireNameIsHeld(0)
+	}
 }
 
 func TestCallsOfAMemberThatStopsLeaveNoKey(t *testing.T) {

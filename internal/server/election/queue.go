@@ -32,7 +32,9 @@ func (c call) acquireName(name, value []byte, leaseID int64, errKeyDeleted error
 		}
 	}()
 	entry := &v3electionpb.LeaderKey{Name: name, Key: fmt.Appendf(nil, "%s/%x", name, leaseID), Lease: leaseID}
-	writeRevision, err := c.writeQueueKey(entry, value)
+	// The format can rise during the call, and its key then has no record.
+	hasServiceKeys := c.service.hasServiceKeys()
+	writeRevision, err := c.writeQueueKey(entry, value, hasServiceKeys)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -40,11 +42,18 @@ func (c call) acquireName(name, value []byte, leaseID int64, errKeyDeleted error
 	c.ctx = api.ExemptFromRequestRate(c.ctx)
 	header, err := c.waitForOlderKeys(entry, errKeyDeleted)
 	if err = cmp.Or(err, c.ctx.Err()); err != nil {
-		// The caller may have lost its credentials or its permission. If this fails too, the key stays until its lease ends.
-		c.ctx = api.AttachRootIdentity(c.ctx)
-		_, _ = c.executeDetachedTxn(newCleanup(entry, writeRevision))
+		c.deleteQueueKey(entry, writeRevision, hasServiceKeys)
 	}
 	return entry, header, err
+}
+
+// deleteQueueKey is the cleanup of a failed call. With hasServiceKeys, it leaves a key that a Mutex or an Election has created or adopted.
+func (c call) deleteQueueKey(entry *v3electionpb.LeaderKey, writeRevision int64, hasServiceKeys bool) {
+	// The caller may have lost its credentials or its permission. If this fails too, the key stays until its lease ends.
+	if c.ctx = api.AttachRootIdentity(c.ctx); hasServiceKeys {
+		c.ctx = api.MarkServiceKeyDeletion(c.ctx)
+	}
+	_, _ = c.executeDetachedTxn(newCleanup(entry, writeRevision))
 }
 
 // writeQueueKey puts entry.Key, sets entry.Rev, and returns the revision of the write. A repeated call writes the key too.
@@ -53,10 +62,14 @@ func (c call) acquireName(name, value []byte, leaseID int64, errKeyDeleted error
 // An existing key is written only at a mod_revision that was read before the caller left. A call that
 // arrives after its repetition therefore changes nothing, and has nothing to clean up.
 // The Txn that writes reads nothing, because the key of a call that fails to learn its write stays.
-func (c call) writeQueueKey(entry *v3electionpb.LeaderKey, value []byte) (writeRevision int64, _ error) {
+func (c call) writeQueueKey(entry *v3electionpb.LeaderKey, value []byte, hasServiceKeys bool) (writeRevision int64, _ error) {
 	var existing *mvccpb.KeyValue
 	for c.ctx.Err() == nil {
-		response, err := c.executeDetachedTxn(&pb.TxnRequest{
+		write := c
+		if hasServiceKeys && existing == nil {
+			write.ctx = api.MarkServiceKeyCreation(c.ctx)
+		}
+		response, err := write.executeDetachedTxn(&pb.TxnRequest{
 			Compare: newModRevisionCompare(entry.Key, existing.GetModRevision()),
 			Success: []*pb.RequestOp{newPutOperation(entry.Key, value, entry.Lease)},
 			Failure: []*pb.RequestOp{newRangeOperation(&pb.RangeRequest{Key: entry.Key, KeysOnly: true})},

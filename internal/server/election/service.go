@@ -23,11 +23,13 @@ const waitingCallBytes = 16 << 10
 // Service implements both services.
 type Service struct {
 	methodsByName map[string]api.Method
+	// hasServiceKeys reports whether the cluster's format records the keys that a failed call may delete.
+	hasServiceKeys func() bool
 }
 
 // NewService takes the methods of api.Server.
-func NewService(methods []api.Method) *Service {
-	return &Service{methodsByName: api.IndexMethods(methods)}
+func NewService(methods []api.Method, hasServiceKeys func() bool) *Service {
+	return &Service{methodsByName: api.IndexMethods(methods), hasServiceKeys: hasServiceKeys}
 }
 
 // GetMethods returns the RPCs of both services.

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/peer"
 	"levee.example/levee/internal/resource/admission"
@@ -100,7 +101,9 @@ func (m *Member) startListeners(services *api.Server) error {
 		return err
 	}
 	methods := services.GetMethods()
-	methods = append(methods, election.NewService(methods).GetMethods()...)
+	elections := election.NewService(methods, func() bool { return m.storage.store.GetFormat() >= version.Format5 })
+	methods = append(methods, elections.GetMethods()...)
+	m.routes.Handlers = methods
 	server := rpc.NewServer(rpc.Options{
 		Plan: m.plan, MaxMessageBytes: settings.GetMaxMessageBytes(), StallTimeout: settings.ListStallTimeout, GRPCReady: services.Started(),
 		KeepaliveMinTime: settings.KeepaliveMinTime, KeepaliveInterval: settings.KeepaliveInterval, KeepaliveTimeout: settings.KeepaliveTimeout,

@@ -3,6 +3,7 @@ package member
 import (
 	"net/http"
 
+	"levee.example/levee/internal/server/api"
 	"levee.example/levee/internal/server/rpc"
 )
 
@@ -10,6 +11,8 @@ import (
 type Routes struct {
 	// GRPCMethods has full names, and HTTPPatterns the patterns of an http.ServeMux.
 	GRPCMethods, HTTPPatterns []string
+	// Handlers serves GRPCMethods inside the process.
+	Handlers []api.Method
 }
 
 // GetRoutes returns the routes of all client listeners.

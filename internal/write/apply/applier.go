@@ -276,6 +276,9 @@ func (a *Applier) applyTxn(writer *mvcc.Writer, fields decoder, request *consens
 			return rejection, nil //nolint:nilerr // A rejection is a result.
 		}
 	}
+	if rejection, err := checkServiceKey(writer, &t); rejection != nil || err != nil {
+		return rejection, err
+	}
 	e := &a.evaluator
 	e.commandPosition, e.growth = request.Position, a.tenants.BeginTxnGrowth(writer)
 	if err := e.planRootTransaction(&t); err != nil || e.rejection != nil {
@@ -297,6 +300,9 @@ func (a *Applier) applyTxn(writer *mvcc.Writer, fields decoder, request *consens
 		return nil, err
 	}
 	revision := writer.EndRevision()
+	if err := updateServiceKeys(writer, &t, e.choices[0].succeeded); err != nil {
+		return nil, err
+	}
 	if result == nil {
 		return nil, nil
 	}

@@ -14,6 +14,8 @@ import (
 type transaction struct {
 	impliedKey                 []byte
 	compares, success, failure decoder
+	// role is zero in a nested Txn.
+	role TxnRole
 }
 
 type compare struct {
@@ -54,10 +56,11 @@ func (t *transaction) getBranch(succeeded bool) decoder {
 // readTxnCommand reads what follows the kind of a Txn command.
 func (d *decoder) readTxnCommand(t *transaction) (hasPut bool) {
 	flags := d.readByte()
-	if flags&^flagHasPut != 0 {
+	d.readTransaction(t)
+	t.role = TxnRole(flags & txnRoleMask)
+	if flags&^(flagHasPut|txnRoleMask) != 0 || t.role != 0 && len(t.impliedKey) == 0 {
 		d.markMalformed()
 	}
-	d.readTransaction(t)
 	return flags&flagHasPut != 0
 }
 

@@ -23,6 +23,7 @@ type TxnSummary struct {
 	PutIndexBytes int64
 	// maxEncodedSizeBytes is an upper bound for the size of the command.
 	maxEncodedSizeBytes int
+	role                TxnRole
 }
 
 // SummarizeTxn examines every branch of request.
@@ -68,7 +69,7 @@ func (s *TxnSummary) addTxn(request *pb.TxnRequest) {
 // It compresses each Put's value; no other member does so again.
 func EncodeTxnCommand(request *pb.TxnRequest, summary TxnSummary) []byte {
 	buffer := beginCommand(make([]byte, 0, summary.maxEncodedSizeBytes), commandTxn)
-	return appendTxn(append(buffer, getFlag(summary.HasPut, flagHasPut)), request)
+	return appendTxn(append(buffer, getFlag(summary.HasPut, flagHasPut)|byte(summary.role)), request)
 }
 
 func getFlag(isSet bool, flag byte) byte {

@@ -95,6 +95,7 @@ func NewExecutor(options Options) *Executor {
 // writes bypasses the log. The caller must release the result.
 func (e *Executor) ExecuteTxn(ctx context.Context, client budget.ClientID, request *pb.TxnRequest) (*apply.TxnResult, error) {
 	summary := apply.SummarizeTxn(request)
+	summary.SetRole(getTxnRole(ctx))
 	command := apply.EncodeTxnCommand(request, summary)
 	switch {
 	case summary.HasPut:
