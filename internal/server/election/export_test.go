@@ -19,9 +19,10 @@ func (anonymousStream) GetClient() *activity.Client  { return nil }
 func (anonymousStream) GetMetadata(string) []string  { return nil }
 func (anonymousStream) GetCertificateName() string   { return "" }
 
-// AcquireName runs the first steps of a Campaign on methods.
+// AcquireName runs the first steps of a Campaign on methods, and repeats a failed cleanup once.
 func AcquireName(ctx context.Context, methods []api.Method, request *v3electionpb.CampaignRequest) error {
 	service := NewService(methods, func() bool { return true })
 	_, _, err := call{service: service, stream: anonymousStream{}, ctx: ctx}.acquireName(request.Name, request.Value, request.Lease, errNotLeader)
+	service.executeCleanups(context.WithoutCancel(ctx))
 	return err
 }

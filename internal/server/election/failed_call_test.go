@@ -20,7 +20,8 @@ import (
 
 // runInterceptedCampaign runs a Campaign on the member's handler. Each of its Txns passes through intercept, which may execute it.
 func (c *client) runInterceptedCampaign(ctx context.Context, leaseID int64, intercept func(request *pb.TxnRequest, execute func() error) error) error {
-	txn := api.IndexMethods(c.member.GetRoutes().Handlers)[pb.KV_Txn_FullMethodName]
+	handlers := api.IndexMethods(c.member.GetRoutes().Handlers)
+	txn := handlers[pb.KV_Txn_FullMethodName]
 	serve := func(stream api.Stream) error {
 		request := new(pb.TxnRequest)
 		if _, err := stream.Receive(request); err != nil {
@@ -33,7 +34,7 @@ func (c *client) runInterceptedCampaign(ctx context.Context, leaseID int64, inte
 			return txn.Serve(stream)
 		})
 	}
-	methods := []api.Method{{Method: txn.Method, Serve: serve}}
+	methods := []api.Method{{Method: txn.Method, Serve: serve}, handlers[pb.Watch_Watch_FullMethodName]}
 	return election.AcquireName(ctx, methods, &v3electionpb.CampaignRequest{Name: []byte(name), Lease: leaseID, Value: []byte("late")})
 }
 

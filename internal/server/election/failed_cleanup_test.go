@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
@@ -113,11 +114,47 @@ func (w *waitingLock) waitForCleanup(timeout time.Duration) {
 
 func TestCallThatLosesItsQuorumLeavesNoKey(t *testing.T) {
 	t.Parallel()
+	w := startWaitingLock(t)
+	w.interruptQuorum()
+	w.waitForCleanup(time.Minute)
+}
+
+func TestCallWhoseMemberRestartsLeavesNoKey(t *testing.T) {
+	t.Parallel()
 	expectedfailure.Run(t, "the key of the failed call blocks the name", func(t *testing.T) {
 		w := startWaitingLock(t)
-		w.interruptQuorum()
+		w.members[1].Stop()
+		require.ErrorIs(t, <-w.result, rpctypes.ErrGRPCNoLeader)
+		w.members[0].Stop()
+		w.members[0].Start()
+		w.members[1].Start()
+		w.members[0].WaitUntilReady()
 		w.waitForCleanup(2 * time.Second)
 	})
+}
+
+func TestRepeatedCleanupDeletesOnlyAKeyThatWaits(t *testing.T) {
+	t.Parallel()
+	c := newClient(t, membertest.StartCluster(t, 1)[0])
+	holderID := c.grantLease()
+	require.NoError(t, <-c.startLock(c.ctx, holderID))
+	for _, isHeld := range []bool{false, true} {
+		waiterID, txnCount := c.grantLease(), 0
+		// The Txns are the write, the read of the queue, the cleanup and its repetition.
+		err := c.runInterceptedCampaign(c.ctx, waiterID, func(_ *pb.TxnRequest, execute func() error) error {
+			if txnCount++; txnCount == 2 || txnCount == 3 {
+				return rpctypes.ErrGRPCNoLeader
+			} else if txnCount == 4 && isHeld {
+				require.NoError(t, c.releaseLock(holderID))
+			}
+			return execute()
+		})
+		require.ErrorIs(t, err, rpctypes.ErrGRPCNoLeader)
+		require.Equal(t, 4, txnCount)
+		remaining, err := c.Get(c.ctx, fmt.Sprintf("%s/%x", name, waiterID))
+		require.NoError(t, err)
+		require.Equal(t, isHeld, remaining.Count == 1)
+	}
 }
 
 func TestCanceledCallDeletesNoKeyOfAMutex(t *testing.T) {

@@ -49,11 +49,14 @@ func (c call) acquireName(name, value []byte, leaseID int64, errKeyDeleted error
 
 // deleteQueueKey is the cleanup of a failed call. With hasServiceKeys, it leaves a key that a Mutex or an Election has created or adopted.
 func (c call) deleteQueueKey(entry *v3electionpb.LeaderKey, writeRevision int64, hasServiceKeys bool) {
-	// The caller may have lost its credentials or its permission. If this fails too, the key stays until its lease ends.
+	// The caller may have lost its credentials or its permission.
 	if c.ctx = api.AttachRootIdentity(c.ctx); hasServiceKeys {
 		c.ctx = api.MarkServiceKeyDeletion(c.ctx)
 	}
-	_, _ = c.executeDetachedTxn(newCleanup(entry, writeRevision))
+	if _, err := c.executeDetachedTxn(newCleanup(entry, writeRevision)); hasServiceKeys && !isCleanupComplete(err) {
+		// Once the call has returned, its caller can read that the key holds the name, and act on that.
+		c.scheduleCleanup(newWaiterCleanup(entry, writeRevision))
+	}
 }
 
 // writeQueueKey puts entry.Key, sets entry.Rev, and returns the revision of the write. A repeated call writes the key too.
@@ -87,11 +90,16 @@ func (c call) writeQueueKey(entry *v3electionpb.LeaderKey, value []byte, hasServ
 
 // newCleanup deletes the key that a failed call wrote at writeRevision, unless another call with the same lease may hold the name.
 func newCleanup(entry *v3electionpb.LeaderKey, writeRevision int64) *pb.TxnRequest {
-	isUnchanged := newModRevisionCompare(entry.Key, writeRevision)
 	if entry.Rev == writeRevision {
-		return newDeletion(entry.Key, isUnchanged)
+		return newDeletion(entry.Key, newModRevisionCompare(entry.Key, writeRevision))
 	}
 	// An earlier call created the key. It acquires the name without another write, once no older key exists.
+	return newWaiterCleanup(entry, writeRevision)
+}
+
+// newWaiterCleanup deletes the key that was written at writeRevision, unless it holds the name.
+func newWaiterCleanup(entry *v3electionpb.LeaderKey, writeRevision int64) *pb.TxnRequest {
+	isUnchanged := newModRevisionCompare(entry.Key, writeRevision)
 	queue := newQueueRange(entry.Name, pb.RangeRequest_ASCEND)
 	isOldest := &pb.Compare{
 		Key: queue.Key, RangeEnd: queue.RangeEnd, Target: pb.Compare_CREATE, Result: pb.Compare_GREATER, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: entry.Rev - 1},

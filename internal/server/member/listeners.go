@@ -102,6 +102,7 @@ func (m *Member) startListeners(services *api.Server) error {
 	}
 	methods := services.GetMethods()
 	elections := election.NewService(methods, func() bool { return m.storage.store.GetFormat() >= version.Format5 })
+	m.startTask(elections.RetryCleanups)
 	methods = append(methods, elections.GetMethods()...)
 	m.routes.Handlers = methods
 	server := rpc.NewServer(rpc.Options{
