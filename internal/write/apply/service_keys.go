@@ -5,25 +5,26 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"strconv"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/storage/mvcc"
 )
 
+// tableServiceKeys exists from version.Format5.
+//
 // A service key is a key that Lock or Campaign has created, and that no Mutex or Election of clientv3 has adopted. Those adopt
 // an existing key of their lease without a write, so only a row of tableServiceKeys shows that a failed call may delete the key.
 //
 // Invariant: the key of a Mutex or an Election has no row. A missing row is always safe, because the key then stays.
 //
 // No deletion of a key examines the table. Instead, each new row checks serviceKeySweepCount earlier ones, in the order of
-// a queue. The table therefore has at most twice as many rows as the highest number of service keys that were live at one time.
+// a queue. So at most twice as many keys have a row as service keys were ever live at one time.
+const tableServiceKeys mvcc.Table = 16
+
 const (
-	// tableServiceKeys exists from version.Format5.
-	tableServiceKeys           mvcc.Table = 16
-	serviceKeyRowFormatVersion            = 1
-	serviceKeySweepCount                  = 2
+	serviceKeyRowFormatVersion = 1
+	serviceKeySweepCount       = 2
 
 	// A row's key is one of these tags, and a number.
 	serviceKeyTag   = 'k' // The number is a create revision, and the value is the key.
@@ -98,7 +99,7 @@ func isKeyAcquisition(t *transaction) bool {
 	if success.readOperation(&o, t.impliedKey); o.kind != operationPut || o.lease == mvcc.NoLease || !bytes.Equal(o.key, t.impliedKey) {
 		return false
 	}
-	return bytes.HasSuffix(o.key, strconv.AppendInt(make([]byte, 0, len("-8000000000000000")), int64(o.lease), 16))
+	return bytes.HasSuffix(o.key, fmt.Appendf(nil, "%x", int64(o.lease)))
 }
 
 func findServiceKey(writer *mvcc.Writer, key []byte) (createRevision uint64, isServiceKey bool, _ error) {

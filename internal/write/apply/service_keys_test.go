@@ -60,7 +60,9 @@ func TestServiceKeysFollowTheirModel(t *testing.T) {
 		case action == 3:
 			command, isServiceKey[key] = encodeMutexTxn(key, id), false
 		case action == 4:
-			command, isServiceKey[key] = encodeTestTxn(applytest.NewTxn(applytest.NewLeasedPut(key, id))), isServiceKey[key]
+			if command = encodeTestTxn(applytest.NewTxn(applytest.NewLeasedPut(key, id))); !exists {
+				isServiceKey[key] = false
+			}
 		case action == 5:
 			command = encodeTestTxn(applytest.NewTxn(applytest.NewDelete(key, key+"0")))
 			delete(isServiceKey, key)

@@ -1,0 +1,31 @@
+# A canceled Lock or Campaign deleted the key of a Mutex or an Election
+
+**Found by** a developer, by reading.
+
+**Symptom.** A client canceled a waiting `Lock`, and at once used clientv3's `Election` with the same lease and name. It became the leader without a key, so another client could too.
+On three real members, with cancellations after 0 to 8 ms, that happened in 570 of 1,299 rounds before the fix, in 0 of 1,184 after it, and in 0 of 988 while members were paused and killed. etcd has the race too.
+
+**Cause.** The cleanup deleted the key unless it was written since. `Mutex` and `Election` adopt an existing key of their lease without a write.
+In the opposite order, a late call found the key of a waiting `Election`, took it for that of an earlier call, wrote it, and deleted it.
+
+**Fix.** From format 5, the Txn with which a call creates its key has a flag, and apply writes a row for that key, without a revision. The Txn of a `Mutex` or an `Election` is a log entry, because
+its other branch has a Put, and it deletes the row. Apply rejects a cleanup whose key has no row. So the row is a permission to delete, and every doubt leaves the key.
+Keys also end by range deletions and revokes, which apply does not enumerate. Each new row therefore checks two earlier ones from a queue, which bounds the table at twice the peak of live keys.
+
+**Failed attempt.** [A Put in the failure branch](lock-without-quorum-keeps-key.md) of the adopting Txn added a revision and an event, and did not cover the opposite order.
+
+**Rejected.**
+
+- A record of each adoption. It misses the key that an `Election` has created, unless every `Mutex.Lock` writes a record.
+- A check in the memory of the call's member. An adoption can enter the log between that check and the cleanup.
+- One flag for each lease. A `Mutex` on one name would keep the canceled calls on all others from deleting their keys.
+- A table of fixed size, by the hash of the key. A collision would leave the key of a plain canceled call.
+
+**Cost.**
+
+- Two flags of the Txn command, and table 16, in format 5. The race remains for a call that starts before the cluster has that format.
+- Applying a `Lock` and its `Unlock` takes 29 µs instead of 10 (`BenchmarkApplyLockAndUnlock`, beside 1,000 other keys). Each key is stored once more. A `Mutex` that finds its key reads one row. Other Txns read and write none.
+- A repeated call that fails no longer deletes a key without a row: one from before format 5, from a migration or from a `Mutex`. It stays until a repetition succeeds and unlocks, or its lease ends.
+
+**Tests.** `TestCanceledCallDeletesNoKeyOfAMutex`, `TestCanceledCallDeletesNoKeyOfAnElection` and `TestCanceledCallDeletesNoKeyOfAnElectionThatAlreadyWaits` fail without the flags.
+`TestServiceKeysFollowTheirModel` checks the rows, their bound and the state hash, and `TestRepeatedMutexWritesNothing` that no revision is added.
