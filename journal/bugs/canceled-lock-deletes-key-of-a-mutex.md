@@ -24,7 +24,7 @@ Keys also end by range deletions and revokes, which apply does not enumerate. Ea
 **Cost.**
 
 - Two flags of the Txn command, and table 16, in format 5. The race remains for a call that starts before the cluster has that format.
-- Applying a `Lock` and its `Unlock` takes 29 µs instead of 10 (`BenchmarkApplyLockAndUnlock`, beside 1,000 other keys). Each key is stored once more. A `Mutex` that finds its key reads one row. Other Txns read and write none.
+- Applying a `Lock` and its `Unlock` takes 29 µs instead of 10 (`BenchmarkApplyLockAndUnlock`, beside 1,000 other keys). Each key is stored once more. A `Mutex` that finds its key reads one row. Other Txns read and write none: `BenchmarkApplyCompareAndSwap` takes 2.8 to 3.2 µs before, and 2.8 to 3.1 after.
 - A repeated call that fails no longer deletes a key without a row: one from before format 5, from a migration or from a `Mutex`. It stays until a repetition succeeds and unlocks, or its lease ends.
 
 **Tests.** `TestCanceledCallDeletesNoKeyOfAMutex`, `TestCanceledCallDeletesNoKeyOfAnElection` and `TestCanceledCallDeletesNoKeyOfAnElectionThatAlreadyWaits` fail without the flags.

@@ -8,6 +8,7 @@
 
 **Fix.** From format 5, the member repeats the cleanup every 0.5 s after the call has returned. The [record of service keys](canceled-lock-deletes-key-of-a-mutex.md) protects the key of a `Mutex` or an `Election`.
 The repetition deletes only a key that still waits. After its error, a caller can read with `Leader` that its key holds the name, and continue with `ResumeElection`, which leaves no trace in the log.
+On three real members with Auth, 50 waiting calls through the gateway left 50 keys before the fix, and none after it.
 
 **Cost.** About 2 KiB for each pending cleanup. Without that memory, the key stays.
 
