@@ -60,7 +60,9 @@ func TestRepeatedGrantWithoutKeysIsArchived(t *testing.T) {
 	f.grantRepeatedLease(firstTTLSeconds)
 	f.startRecording()
 	f.repeatGrant(proxy)
-	f.waitUntilRestored(func(t *testing.T, restored *membertest.Member) bool { return readRepeatedLeaseTTL(t, restored) == secondTTLSeconds })
+	f.waitUntilRestored(func(t *testing.T, restored *membertest.Member) bool {
+		return readRepeatedLeaseTTL(t, restored) == secondTTLSeconds
+	})
 }
 
 func TestEachKeyIsRestoredWithTheTTLOfItsOwnGrant(t *testing.T) {
