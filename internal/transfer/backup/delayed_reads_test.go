@@ -29,6 +29,8 @@ type methodProxy struct {
 	member *grpc.ClientConn
 	// blockedMethods maps a full name to a channel for whose closure its calls wait. unimplementedMethods has full names as keys.
 	blockedMethods, unimplementedMethods sync.Map
+	// calledMethods has the full name of each call that has arrived as a key.
+	calledMethods sync.Map
 }
 
 func (f *fixture) startProxy() *methodProxy {
@@ -56,6 +58,7 @@ func (p *methodProxy) blockMethod(fullName string) (unblockMethod func()) {
 func (p *methodProxy) forwardCall(_ any, downstream grpc.ServerStream) error {
 	ctx := downstream.Context()
 	method, _ := grpc.MethodFromServerStream(downstream)
+	p.calledMethods.Store(method, true)
 	if _, isUnimplemented := p.unimplementedMethods.Load(method); isUnimplemented {
 		return status.Error(codes.Unimplemented, method)
 	}

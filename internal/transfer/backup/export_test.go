@@ -30,6 +30,11 @@ func RemoveListings(path string) error {
 	})
 }
 
+// RemoveTimeMarks rewrites the segment at path as one during which no read of the revision has ended.
+func RemoveTimeMarks(path string) error {
+	return editSegmentRecord(path, func(record *segmentRecord) { record.TimeMarks = nil })
+}
+
 // CopyIDs gives the segment at path the cluster ID and the history ID of that at sourcePath.
 func CopyIDs(path, sourcePath string) error {
 	var source segmentRecord

@@ -168,6 +168,7 @@ func replaySegments(ctx context.Context, options ExtractOptions, archive *catalo
 			}
 			return revision, playErr
 		},
+		AddSkippedRevokes: func(revokes snapshot.PossibleRevokes) { player.skippedRevokes.addTo(revokes) },
 		RemoveDisprovedRevokes: func(ctx context.Context, revokes snapshot.PossibleRevokes) error {
 			playErr = player.removeDisprovedRevokes(ctx, revokes)
 			return playErr

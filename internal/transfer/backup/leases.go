@@ -38,6 +38,8 @@ type leaseTable struct {
 	listingCount uint64
 	// firstIndex is the session's first segment.
 	firstIndex segmentIndex
+	// snapshotListingCounts maps each lease that only a snapshot has shown to listingCount after its download.
+	snapshotListingCounts map[mvcc.LeaseID]uint64
 }
 
 // unreadLease has the first and the last revision of the Puts that need a read of the lease.
@@ -60,6 +62,7 @@ const listingsPerProvisionalRead = 4
 func newLeaseTable(open segmentRecord) leaseTable {
 	return leaseTable{
 		firstIndex: open.Index, inheritedRevision: open.UnreadLeaseRevision, recorded: map[mvcc.LeaseID]recordedLease{}, unreadIDs: map[mvcc.LeaseID]unreadLease{},
+		snapshotListingCounts: map[mvcc.LeaseID]uint64{},
 	}
 }
 
@@ -257,6 +260,9 @@ func (s *session) recordRemovedLeases(ctx context.Context) error {
 		if err == nil && lease.listingCount < s.leases.listingCount {
 			err = s.removeLeaseLocked(id)
 		}
+	}
+	if err == nil {
+		err = s.removeSnapshotLeasesLocked()
 	}
 	if err == nil {
 		s.leases.inheritedRevision, err = 0, s.confirmListingLocked()

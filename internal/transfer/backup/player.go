@@ -44,13 +44,17 @@ type player struct {
 	// leaseIndexes maps each existing lease to the segment of its last SetLease, or to zero if it is from the snapshot.
 	leaseIndexes map[mvcc.LeaseID]segmentIndex
 	// lateLeaseIDs has the leases of the applied keys whose SetLease may follow the segment previous.
-	lateLeaseIDs map[mvcc.LeaseID]struct{}
+	lateLeaseIDs   map[mvcc.LeaseID]struct{}
+	skippedRevokes skippedRevokes
+	// isFromRelease040 describes the last segment with time marks that playSegment has passed.
+	isFromRelease040 bool
 }
 
 func newPlayer(options ExtractOptions, archive *catalog, base Snapshot, directory string) *player {
 	p := &player{
 		ExtractOptions: options, archive: archive, base: base, directory: directory, leaseIndexes: map[mvcc.LeaseID]segmentIndex{},
 		revision: base.Revision, target: noTarget, lateLeaseIDs: map[mvcc.LeaseID]struct{}{},
+		skippedRevokes: skippedRevokes{precedingDeletionRevisions: map[mvcc.LeaseID]mvcc.Revision{}},
 	}
 	if options.Point.Revision != 0 {
 		p.target = options.Point.Revision
@@ -114,6 +118,9 @@ func (p *player) playSegment(s *segment, apply func(changes.Change) error) error
 	if err := p.checkContinuity(s); err != nil {
 		return err
 	}
+	if len(s.TimeMarks) > 0 {
+		p.isFromRelease040 = !s.hasTimedMark()
+	}
 	if s.Index == p.base.firstIndex {
 		// All of its changes precede the snapshot.
 		p.previous = s.segmentRecord
@@ -125,7 +132,7 @@ func (p *player) playSegment(s *segment, apply func(changes.Change) error) error
 	// After a RemoveLease that follows the Point, a SetLease belongs to another grant of the ID.
 	isRemovedLater := map[mvcc.LeaseID]bool{}
 	err := s.visitChanges(func(change changes.Change) error {
-		switch {
+		switch p.trackSkippedRevokes(change); {
 		case !change.IsEvent():
 			// The TTL of a key's lease follows the key.
 			isLaterGrant := isGrantedAfter(change, p.target)
@@ -176,6 +183,7 @@ func (p *player) playSettings(s *segment, apply func(changes.Change) error) erro
 	}
 	hasPassedTarget := false
 	return s.visitChanges(func(change changes.Change) error {
+		p.trackSkippedRevokes(change)
 		if hasPassedTarget = hasPassedTarget || change.IsEvent() && change.Revision > p.target; change.IsEvent() || hasPassedTarget || !isRecordedBy(change, p.Point.Time) {
 			return nil
 		}

@@ -30,7 +30,7 @@ func (p *player) removeDisprovedRevokes(ctx context.Context, revokes snapshot.Po
 			}
 		}
 	}
-	if len(p.previous.TimeMarks) > 0 && !p.previous.hasTimedMark() {
+	if p.isFromRelease040 {
 		// Release 0.4.0 records no listings, so only a later RemoveLease shows a revoke.
 		defer func() {
 			for id := range undecided {

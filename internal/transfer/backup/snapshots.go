@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/snapshot"
 )
 
@@ -58,10 +59,12 @@ func (s *session) takeSnapshot(ctx context.Context) (err error) {
 		return err
 	}
 	taken.Time = time.Now()
-	status, err := snapshot.GetStatus(ctx, path, nil)
+	var leaseIDs []mvcc.LeaseID
+	status, err := snapshot.GetStatusAndVisitLeases(ctx, path, nil, func(id mvcc.LeaseID) { leaseIDs = append(leaseIDs, id) })
 	if err != nil {
 		return err
 	}
+	s.addSnapshotLeases(leaseIDs)
 	taken.Revision = status.Revision
 	file, err := os.Open(path)
 	if err != nil {

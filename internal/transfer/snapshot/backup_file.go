@@ -18,6 +18,7 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/snapshot/archive"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
+	"levee.example/levee/internal/write/lease"
 )
 
 var (
@@ -170,6 +171,11 @@ type Status struct {
 
 // GetStatus verifies all of the Levee backup or etcd snapshot at path, and describes it.
 func GetStatus(ctx context.Context, path string, reportProgress ProgressFunc) (Status, error) {
+	return GetStatusAndVisitLeases(ctx, path, reportProgress, nil)
+}
+
+// GetStatusAndVisitLeases is GetStatus that passes each lease of a Levee backup to visitLease, unless that is nil.
+func GetStatusAndVisitLeases(ctx context.Context, path string, reportProgress ProgressFunc, visitLease func(mvcc.LeaseID)) (Status, error) {
 	file, err := openBackupFile(ctx, path, reportProgress)
 	if err != nil {
 		return Status{}, err
@@ -177,7 +183,7 @@ func GetStatus(ctx context.Context, path string, reportProgress ProgressFunc) (S
 	defer file.close()
 	status := Status{Format: file.format, IsHashVerified: file.hasHash, SizeBytes: file.sizeBytes}
 	if file.format == FormatLevee {
-		if err := readLeveeStatus(file, &status); err != nil {
+		if err := readLeveeStatus(file, &status, visitLease); err != nil {
 			return Status{}, err
 		}
 	}
@@ -192,7 +198,7 @@ func GetStatus(ctx context.Context, path string, reportProgress ProgressFunc) (S
 	return status, err
 }
 
-func readLeveeStatus(file *backupFile, status *Status) error {
+func readLeveeStatus(file *backupFile, status *Status, visitLease func(mvcc.LeaseID)) error {
 	if err := file.checkHasHash(); err != nil {
 		return err
 	}
@@ -210,7 +216,10 @@ func readLeveeStatus(file *backupFile, status *Status) error {
 	return markArchiveDamage(integrity.InspectGeneration(fs, "", statusIndexBytes, func(store *mvcc.Store) error {
 		state, err := auth.LoadState(store)
 		status.IsAuthEnabled = err == nil && state.IsEnabled()
-		return err
+		if err != nil || visitLease == nil {
+			return err
+		}
+		return lease.VisitRecords(store, func(record lease.Record) { visitLease(record.ID) })
 	}))
 }
 

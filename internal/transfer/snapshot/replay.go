@@ -35,7 +35,9 @@ type ReplayOptions struct {
 	VisitLease func(mvcc.LeaseID)
 	// ReadChanges passes the changes after BackupRevision to apply, and returns the revision that they lead to.
 	ReadChanges func(ctx context.Context, apply func(changes.Change) error) (mvcc.Revision, error)
-	// RemoveDisprovedRevokes follows the last ReadChanges. It deletes each lease that has existed after its revision. The output lacks the others.
+	// AddSkippedRevokes follows the last ReadChanges. It adds the leases that a change may have set although the backup has their revoke.
+	AddSkippedRevokes func(PossibleRevokes)
+	// RemoveDisprovedRevokes follows AddSkippedRevokes. It deletes each lease that has existed after its revision. The output lacks the others.
 	RemoveDisprovedRevokes func(context.Context, PossibleRevokes) error
 	// HighestRevision is one that the cluster has reached. A cluster that is restored from the output starts above it.
 	HighestRevision mvcc.Revision
