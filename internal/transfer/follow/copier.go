@@ -60,6 +60,7 @@ type copier struct {
 	// maxReloadCompaction is zero, or the revision up to which a reload compacts the target after each batch, to free its space.
 	maxReloadCompaction mvcc.Revision
 	nextRefreshTime     time.Time
+	listingTimes        listingTimeFilter
 	// sourceUsersRevision is the source's changes.Status.UsersRevision after the last download, if the source is a standby.
 	sourceUsersRevision mvcc.Revision
 	// copiedTenants is the value of the session's last changes.SetTenants.
@@ -331,13 +332,23 @@ func (c *copier) refresh(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.nextRefreshTime = time.Now().Add(getRefreshDelay(time.Since(startTime)))
+	c.nextRefreshTime = time.Now().Add(getRefreshDelay(c.listingTimes.estimateWorkTime(time.Since(startTime))))
 	if isFenced {
 		c.reporter.reportProgressf("at revision %d, lag unknown: the source has a CORRUPT alarm, so another cluster may accept the writes in its place; if so, start a new standby of that cluster", c.status.Revision)
 	} else {
 		c.reporter.reportProgressf("at revision %d, lag %d revisions, %d leases", c.status.Revision, sourceRevision-c.status.Revision, len(c.leases.leases))
 	}
 	return c.batcher.Flush(ctx)
+}
+
+// listingTimeFilter tells the work of a listing of leases from its wait during an outage of the source.
+type listingTimeFilter struct{ previousTime time.Duration }
+
+// estimateWorkTime takes the duration of each listing. Only work makes two consecutive ones slow.
+func (f *listingTimeFilter) estimateWorkTime(listingTime time.Duration) time.Duration {
+	workTime := min(listingTime, f.previousTime)
+	f.previousTime = listingTime
+	return workTime
 }
 
 // getRefreshDelay returns the time from the end of a listing of leases that took listingTime until the next.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -30,6 +31,16 @@ func (expiringLeaseServer) LeaseLeases(context.Context, *pb.LeaseLeasesRequest) 
 
 func (expiringLeaseServer) LeaseTimeToLive(context.Context, *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
 	return &pb.LeaseTimeToLiveResponse{TTL: -1}, nil
+}
+
+func TestOutageDuringAListingDelaysNoLaterOne(t *testing.T) {
+	t.Parallel()
+	var filter listingTimeFilter
+	var delays []time.Duration
+	for _, listingTime := range []time.Duration{time.Millisecond, 5 * time.Second, time.Millisecond, time.Second, time.Second} {
+		delays = append(delays, getRefreshDelay(filter.estimateWorkTime(listingTime)))
+	}
+	require.Equal(t, []time.Duration{refreshInterval, refreshInterval, refreshInterval, refreshInterval, refreshTimeDivisor * time.Second}, delays)
 }
 
 func TestKeyGetsItsLeaseAfterAListingThatCopiedNoTTL(t *testing.T) {

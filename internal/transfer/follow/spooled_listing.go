@@ -52,6 +52,7 @@ func (s *source) readLeaseListing(ctx context.Context) (*leaseListing, error) {
 // of the source, every deletion in the spool would remain a possible revoke. It ignores errors, which the copier's own reads report.
 func (s *spooledLeases) listUntilCanceled(ctx context.Context, source *source) {
 	var overdueRevision mvcc.Revision
+	var listingTimes listingTimeFilter
 	for delay := refreshInterval; wait.SleepFor(ctx, delay) == nil; {
 		s.mutex.Lock()
 		isNeeded, copierListingCount := overdueRevision > s.coveredRevision && (s.listing == nil || overdueRevision > s.listing.revision), s.copierListingCount
@@ -65,7 +66,7 @@ func (s *spooledLeases) listUntilCanceled(ctx context.Context, source *source) {
 		if err != nil {
 			continue
 		}
-		delay = getRefreshDelay(time.Since(startTime))
+		delay = getRefreshDelay(listingTimes.estimateWorkTime(time.Since(startTime)))
 		s.mutex.Lock()
 		if s.copierListingCount == copierListingCount {
 			s.listing = listing
