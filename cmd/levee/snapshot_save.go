@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,6 +31,9 @@ const keepaliveInterval = 30 * time.Second
 
 // catchUpTimeout is the time in which etcd answers a linearizable read, with its default flags.
 const catchUpTimeout = 7 * time.Second
+
+// staleStartTimeout is the wait for the start of a stale backup while another endpoint remains. A member does not limit that wait.
+const staleStartTimeout = 75 * time.Second
 
 func newSnapshotSaveCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -70,7 +74,7 @@ func newSnapshotSaveCommand() *cobra.Command {
 		if arguments[0] == "-" {
 			return writeBackupToOutput(ctx, client, connection.credentialFlags, command, *format)
 		}
-		status, err := saveFirstValidBackup(ctx, client, connection.credentialFlags, arguments[0], command.ErrOrStderr())
+		status, err := saveFirstValidBackup(ctx, client, connection.credentialFlags, staleStartTimeout, arguments[0], command.ErrOrStderr())
 		if err != nil {
 			return err
 		}
@@ -80,12 +84,19 @@ func newSnapshotSaveCommand() *cobra.Command {
 }
 
 // saveFirstValidBackup tries each of client.Endpoints, and prints the progress and the failures to log.
-func saveFirstValidBackup(ctx context.Context, client clientv3.Config, credentials credentialFlags, path string, log io.Writer) (status snapshot.Status, err error) {
-	for _, url := range client.Endpoints {
+// If ctx accepts a stale backup, each endpoint but the last has startTimeout to begin it.
+func saveFirstValidBackup(
+	ctx context.Context, client clientv3.Config, credentials credentialFlags, startTimeout time.Duration, path string, log io.Writer,
+) (status snapshot.Status, err error) {
+	urls, dialOptions := client.Endpoints, client.DialOptions
+	for index, url := range urls {
 		if err != nil {
 			_, _ = fmt.Fprintf(log, "Trying the next endpoint after an error: %v\n", err)
 		}
-		client.Endpoints = []string{url}
+		client.Endpoints, client.DialOptions = []string{url}, dialOptions
+		if acceptsStaleBackup(ctx) && index < len(urls)-1 {
+			client.DialOptions = append(slices.Clone(dialOptions), snapshot.LimitDownloadStart(startTimeout))
+		}
 		endpoint, inspectionErr := inspectEndpoint(ctx, client, credentials)
 		if inspectionErr != nil {
 			return status, inspectionErr
@@ -109,7 +120,7 @@ func writeBackupToOutput(ctx context.Context, client clientv3.Config, credential
 		return err
 	}
 	path := filepath.Join(directory, "backup.db")
-	status, err := saveFirstValidBackup(ctx, client, credentials, path, command.ErrOrStderr())
+	status, err := saveFirstValidBackup(ctx, client, credentials, staleStartTimeout, path, command.ErrOrStderr())
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(directory))
 	}
@@ -131,9 +142,14 @@ func disableWaitForReady(
 	return openStream(ctx, description, connection, method, append(options, grpc.WaitForReady(false))...)
 }
 
+func acceptsStaleBackup(ctx context.Context) bool {
+	outgoing, _ := metadata.FromOutgoingContext(ctx)
+	return len(outgoing.Get(api.AllowStaleBackupKey)) > 0
+}
+
 // waitForLatestWrites returns the revision of a linearizable read on the only member of config, or zero if ctx accepts a stale backup.
 func waitForLatestWrites(ctx context.Context, config clientv3.Config) (mvcc.Revision, error) {
-	if outgoing, _ := metadata.FromOutgoingContext(ctx); len(outgoing.Get(api.AllowStaleBackupKey)) > 0 {
+	if acceptsStaleBackup(ctx) {
 		return 0, nil
 	}
 	config.Logger, config.MaxUnaryRetries = zap.NewNop(), 1

@@ -6,6 +6,6 @@
 
 **Fix.** The member answers `FailedPrecondition` once none of its backups has made progress for 75 s, and the commands use the next endpoint.
 
-**Cost.** A member that needs longer than that to link and check its files gives a backup only with `--allow-stale`, which still waits. So does a member of release 0.4.0.
+**Cost.** A member that needs longer than that to link and check its files gives a backup only with `--allow-stale`, which [waits for its last endpoint](stale-backup-waits-for-a-hung-disk.md). So does a member of release 0.4.0.
 
 **Test.** `TestBackupOfAHungDiskTimesOutAlsoWithoutASlot`.
