@@ -112,3 +112,21 @@ func TestLastLeasesOfABusyArchiveCountTowardTheirTenant(t *testing.T) {
 	require.Error(t, err, "a restored lease has no owner")
 	require.ErrorContains(t, err, fmt.Sprintf("has %d leases", len(listed.Leases)))
 }
+
+func TestRecreatedTenantIsRestoredWithoutTheLeasesOfItsPredecessor(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithRootTenant(t, `{"name":"other"}`)
+	f.startRecording()
+	f.changeTenant(`{"name":"root","max_leases":1}`)
+	f.grantLeaseWithKeys()
+	f.waitUntilArchived()
+	for _, change := range []string{`{"name":"root","delete":true}`, `{"name":"root","max_leases":1}`} {
+		f.changeTenant(change)
+		f.waitUntilArchived()
+	}
+	restored := connectAsRoot(t, restorePoint(t, f.options.Store, backup.Point{}))
+	_, err := restored.Grant(t.Context(), 3600)
+	require.NoError(t, err)
+	_, err = restored.Grant(t.Context(), 3600)
+	require.ErrorContains(t, err, "--max-leases is 1")
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -101,7 +102,7 @@ func (r *restorer) removeAlarms() error {
 }
 
 func (r *restorer) importChanges(ctx context.Context, options ReplayOptions, c *changeImporter) error {
-	c.firstLogIndex = r.log.GetLastIndex() + 1
+	c.firstLogIndex, c.leaseOwners = r.log.GetLastIndex()+1, map[mvcc.LeaseID]string{}
 	var err error
 	c.authState, err = auth.LoadState(r.store)
 	leasesErr := lease.VisitRecords(r.store, func(record lease.Record) { options.VisitLease(record.ID) })
@@ -141,6 +142,8 @@ type changeImporter struct {
 	possibleRevokes PossibleRevokes
 	authState       *auth.State
 	tenants         tenant.Registry
+	// leaseOwners has the tenant of each lease that a SetLease has given one.
+	leaseOwners map[mvcc.LeaseID]string
 }
 
 // getNextSequence returns the sequence of event, which follows the event at previous.
@@ -168,6 +171,7 @@ func (c *changeImporter) addChange(change changes.Change) error {
 			if tenantName == "" {
 				return nil
 			}
+			c.leaseOwners[id] = tenantName
 			return c.tenants.RestoreLeaseOwner(writer, tenantName, id, c.firstLogIndex)
 		})
 	case changes.RemoveLease:
@@ -179,7 +183,7 @@ func (c *changeImporter) addChange(change changes.Change) error {
 	case changes.SetTenants:
 		settingsList := bytes.Clone(change.Value)
 		return cmp.Or(c.queue.addRecordEdit(func(writer *mvcc.Writer) error {
-			return c.tenants.RestoreTenants(writer, settingsList, c.firstLogIndex)
+			return c.restoreTenants(writer, settingsList)
 		}), c.queue.sendBatch())
 	case changes.SetAuth:
 		dump, err := change.DecodeAuth()
@@ -198,7 +202,32 @@ func (c *changeImporter) addChange(change changes.Change) error {
 
 func (c *changeImporter) removeLease(writer *mvcc.Writer, id mvcc.LeaseID) error {
 	lease.DeleteRecord(writer, id)
+	delete(c.leaseOwners, id)
 	return c.tenants.RemoveLease(writer, id)
+}
+
+// restoreTenants removes the leases from each tenant that it deletes, because a later tenant of that name can have the same CreationIndex.
+func (c *changeImporter) restoreTenants(writer *mvcc.Writer, settingsList []byte) error {
+	previous := *c.tenants.GetTenants()
+	if err := c.tenants.RestoreTenants(writer, settingsList, c.firstLogIndex); err != nil {
+		return err
+	}
+	current := *c.tenants.GetTenants()
+	var ownerlessIDs []mvcc.LeaseID
+	for id, name := range c.leaseOwners {
+		if previous[name] != nil && previous[name].CreationIndex == c.firstLogIndex && current[name] == nil {
+			ownerlessIDs = append(ownerlessIDs, id)
+		}
+	}
+	// The state hash depends on the order.
+	slices.Sort(ownerlessIDs)
+	for _, id := range ownerlessIDs {
+		delete(c.leaseOwners, id)
+		if err := c.tenants.RemoveLease(writer, id); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // replaceAuth ignores a dump from before the backup. Only AuthEnable changes the state without raising its revision.
