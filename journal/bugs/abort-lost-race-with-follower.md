@@ -8,4 +8,6 @@
 
 **Fix.** `abort` reads the session again.
 
+**Cost.** One more read of the status for each replaced session, within the command's existing timeout.
+
 **Test.** `TestAbortSucceedsAfterAnotherCommandHasReplacedTheSession` in `follow`.

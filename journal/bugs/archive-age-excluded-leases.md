@@ -11,3 +11,5 @@
 **Cost.** The age is up to 1 s higher, and rises after a start until all leases are read. A member gets up to 512 reads of TTLs at a time from a listing, instead of 64.
 
 **Tests.** `TestKeyIsArchivedOnlyWithItsLease`, `TestAgeIncludesUnreadLeasesUsersAndTenants` and `TestReadOfALeaseCoversOnlyEarlierKeys`.
+
+**Without the fix.** With the head advancing past unread leases and settings, the first two fail with an age that excludes a write. Without the replay of late leases, the first restores a wrong TTL. The third fails if a read also covers later keys.

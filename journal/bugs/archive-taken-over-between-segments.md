@@ -13,3 +13,5 @@
 **Cost.** One small object every 30 s with an `--interval` above that.
 
 **Tests.** `TestSecondCommandLeavesAnArchiveDuringASlowUpload`, `TestCommandWithALongIntervalAnnouncesItselfAtOnceAndWithinEachMinute`.
+
+**Without the fix.** Without `renewHead` and the limit of the head's validity, both tests fail.

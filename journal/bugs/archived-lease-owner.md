@@ -13,3 +13,5 @@ The first fix recorded the TTL before it read the owner, and a busy segment ende
 **Cost.** One call for each 256 leases whose TTL is read, for the last of which the watch waits. A lease lacks its owner if release 0.4.0 has recorded it, or if the cluster was lost between the two reads: its TTL is kept then, so that its keys do not expire early. If a tenant was deleted and created again since the snapshot, its earlier leases can count until they end.
 
 **Tests.** `TestArchivedLeaseCountsTowardItsTenant`, `TestLeaseOwnerIsArchivedWithItsKey` and `TestLastLeasesOfABusyArchiveCountTowardTheirTenant` in `backup`.
+
+**Without the fix.** If a segment's last read omits the owners, the third test failed in 8 of 9 runs; it needs a key that arrives during the read before. If no owner is read, the first two fail.

@@ -4,4 +4,5 @@
 - **Symptom.** `levee backup` and `levee migrate` failed with `unknown authority`.
 - **Cause.** Each handshake read the pipe again, and got nothing.
 - **Fix.** Only a regular file is read again.
+- **Cost.** Authorities from a pipe are fixed for the life of the command, so their replacement needs a restart. One `stat` at the start.
 - **Test.** `TestAuthoritiesCanComeFromAPipe`.

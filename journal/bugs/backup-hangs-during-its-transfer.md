@@ -9,3 +9,5 @@
 **Cost.** A member that pauses for that long must send the backup again. `etcdctl snapshot save` still waits, unless it has a `--command-timeout`.
 
 **Test.** `TestDownloadFailsOnlyIfItsMemberStallsAfterAResponse`.
+
+**Without the fix.** Without the timer, the test fails. It adds the dial option itself, and so did not cover the commands' use of it. `TestConnectionEndsADownloadThatStalls` in `follow` and `TestSnapshotSaveEndsADownloadThatStalls` now do, and each fails without its command's timeout. The latter waits a real minute.

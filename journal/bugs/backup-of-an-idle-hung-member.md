@@ -9,3 +9,5 @@
 **Cost.** A member that needs longer than that to link and check its files gives a backup only with `--allow-stale`, which [waits for its last endpoint](stale-backup-waits-for-a-hung-disk.md). So does a member of release 0.4.0.
 
 **Test.** `TestBackupOfAHungDiskTimesOutAlsoWithoutASlot`.
+
+**Without the fix.** Without the timeout, the test hangs. It calls `CreateBackupWithTimeout` itself, and so did not cover the server's use of it. `TestBackupIsRefusedWhileNoOtherMakesProgress` in `api` now does, and fails if the server calls `CreateBackup`.

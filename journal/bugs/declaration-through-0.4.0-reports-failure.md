@@ -8,4 +8,6 @@
 
 **Fix.** After that answer, the command reads the member list, and succeeds if it has none of the named voters. The command of release 0.4.0 still reports the failure.
 
+**Cost.** After that one error, a `MemberList` of up to 10 s. The command depends on the text of that release's error.
+
 **Test.** `TestDeclareLostSucceedsIfTheLeaderPrecedesAnEndpointOfRelease040` in `cmd/levee`.

@@ -7,3 +7,4 @@
 - **Cost.** At the limit, one call to the target for each candidate. If no unlisted lease frees room, listed ones without keys are removed, a sixteenth of the limit at a time. A promotion before the next listing lacks those.
 - **Test.** `TestEndedLeasesOfABacklogDoNotCountAgainstTheLimit`.
 - **Limit.** A standby with a member of release 0.4.0 does not report its limit, and still fails. Upgrade it, or compact the source to force a reload (`TestStandbyOfAnEarlierReleaseCopiesABacklogOfEndedLeases`). No fix was attempted.
+- **Without the fix.** If the command ignores the target's limit, the standby of `TestEndedLeasesOfABacklogDoNotCountAgainstTheLimit` never catches up.

@@ -14,3 +14,5 @@
 A watch through the JSON gateway uses up the drain before gRPC's begins, so no check is final. Counting the closed port instead would lose changes that arrive on existing connections.
 
 **Tests.** `TestChangeOfUsersAfterTheCutoversListenerHasClosedIsNotLost`, `TestDocumentedStopAllowsAFinalCheck`, which reads its script from the manual, and `TestCutoverRefusesBeforeTheFenceIfNoCheckCanBeFinal`. `TestDocumentedStopAllowsAFinalCheckBesideAGatewayWatch` is expected to fail.
+
+**Without the fix.** `TestChangeOfUsersAfterAResetOfTheCutoversConnectionsIsNotLost` has the case of two listeners and a reset after checks in the drain. If such a check counts without etcd's exit, the cutover promotes a deleted user, and that test fails.

@@ -10,4 +10,8 @@
 
 **What remains.** A proxy that keeps a connection without a backend for over 4 s looks like a paused member, and another TLS server like a running one. The cutover then leaves the decision to the operator, which is safe.
 
+**Cost.** Without a proof of the exit, writes pause up to 2 s longer for each peer URL that still accepts connections, because they are tested in turn. Before the fence, the cutover lists the target's members, and attempts a TLS handshake at each `https` peer URL, which etcd can log as rejected. A peer URL of etcd that equals one of the target's proves no exit, so writes pause for `--stop-timeout`.
+
 **Tests.** `TestCutoverPromotesAfterItsTimeoutIfAPeerURLIsNotEtcdsListener` and `TestPeerMonitorOmitsTheTargetsListener`.
+
+**Without the fix.** With the wait of 2 s, the first test's case `proxy` fails, and without the TLS handshake its case `https`. The second test fails if the target's peer URLs count.

@@ -8,4 +8,8 @@
 
 **Limit.** Without Auth, every client may read all keys, and can claim the exemption.
 
+**Cost.** Up to four atomic loads for each check of a backup's watch. A stream keeps its slot until it ends, also after it has canceled that watch or added a second, and a fifth backup gets none for its existing watch.
+
 **Test.** `TestStreamsWithoutAWatchOfAllKeysDoNotDisplaceABackup`.
+
+**Without the fix.** If a stream takes its slot when it opens, the test fails.

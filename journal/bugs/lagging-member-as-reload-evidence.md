@@ -13,3 +13,5 @@
 **What remains.** A leader that starts from an old disk and votes for a lagging member can undo entries whose commit no other member had learned. This is inferred, and was not reproduced. Requiring every voter would exclude it, but would end `levee migrate` at each reload beside one restarted or unreachable member. A recorded revision for each process is behind the target after every kill of the command.
 
 **Test.** `TestReloadNeedsAMajorityOfEtcdThatKeptRunning`.
+
+**Without the fix.** If one running member suffices, the test's case of two restarted members fails.

@@ -9,3 +9,5 @@
 **Cost.** One more call for each listing on release 0.4.0.
 
 **Test.** `TestLeaseOwnersAreReadAfterTheUpgradeOfTheMember`.
+
+**Without the fix.** If no listing reads a missing owner, the test fails with a restored lease without its owner.

@@ -6,3 +6,4 @@
 - **Fix.** They are read at least once a second, and each has the time of its recording. A restore applies those up to its time. The first listing after a restart, and the end of an outage, end a long segment early.
 - **Cost.** More reads with a long interval, and 7 bytes for each such change. Segments of release 0.4.0 keep the error.
 - **Test.** `TestTimeInsideALongSegmentHasTheUsersAndLeasesOfThatTime`.
+- **Without the fix.** Both cases of the test fail if the times of settings are ignored, and also if the reads follow `--interval`.

@@ -31,3 +31,28 @@ At first it only counted that status. It now records the events before it, so a 
 
 When the limit of 64 range Txns came to apply [only during a backlog](stale-estimate-floods-apply.md), `TestUnappliedDeletionsOfEmptyRangesAreLimited` accepted a refusal of any of 3,000, and no longer canceled them.
 It now waits for the backlog, and requires that exactly 64 are proposed and keep their slots when canceled. `TestRangeTxnsAreLimitedOnlyDuringABacklog` requires the backlog after 1 s of a fake clock.
+
+## Verdicts on later changes of tests
+
+A reader who wrote none of these changes compared each with the test before it.
+
+| Change | Verdict and reason | Now |
+|---|---|---|
+| 45272eea: the election test repeats an attempt | Weaker. After a slow start it repeated any error, also an immediate one | It repeats only `no leader` that came at least three election timeouts after the leader's stop. It fails if the member does not wait |
+| af0fda20: the matrix repeats a cutover from an etcd with Auth with SIGTERM, and without `--assume-unchanged-users` | Stricter about users, because the flag waived their checks. But no repeated cutover from that etcd had SIGKILL any more | The seed gives half of the cases the former SIGKILL and flag, and so does a cutover that asks for the flag. The seed's other choices are unchanged |
+| ef251528: the matrix's operator starts `levee migrate` again | Weaker. It also restarted a command that had crashed or given up while it followed | The case fails if that command had begun to follow, or panicked |
+| 3f53082d: the matrix's watcher resumes after a login error | Weaker. It accepted a timeout or a leader change from either cluster, and already before, any `invalid auth token` | It resumes only if the standby issued the token and the source refused it, by the cluster IDs of their responses. That is the README's known issue |
+| b68e5eff, 9bf4a1da: refusals of grpc-node | The replaced test required a behavior that was withdrawn, and its check of the last progress remains. But the new test's last check could not fail, because a refused watch is now created too | The admitted watch and the running one must each get an event. It fails if the limit stays |
+| b99ae79d, af6c6522 | As strict. They only add tests | |
+| a20452f6: `TestRestoreHasAllOfARevokeOrNone` | Stricter. It is no longer expected to fail, and requires the exact leases at two revisions, with and without a copy of the snapshot. It waits for one more listing; the former test passed unchanged in 5 of 5 runs | |
+| 63f90e22: `TestGrantShowsNoValueThatWasDeletedWhileNoFollowerRan` | Stricter. It is no longer expected to fail, and adds a restart and a standby's standby. What is still open has its own test. The property test of proposals gains a kind | |
+| 2ada8355, 39f95d85: `unfence` in place of `alarm disarm` | As strict. The call only prepares the unchanged checks, and a Levee source now refuses the disarm, which has its own test. `test/migration` still disarms etcd. The source's endpoints in `TestCutoverChecksWhichClustersItWasGiven` include another cluster for the cutover's sake, so `unfence` gets only the source's | |
+| f9d51d14: stalled logins | Stricter. The former test is no longer expected to fail, with the same pauses and timeout. The unit tests pass no deadline, which is their former input | |
+| 7a17e0ce: either refusal of a time in an outage | As strict. Both errors refuse the same time and blame the outage. Without `checkOutage`, this test and `TestOutageEndsOnceTheSettingsAreReadAgain` fail | |
+| ede33ccc: a budget in the property test of proposals | Weaker. That budget also limited clients' keys to `--max-key-bytes`, so the test passed without that flag's check | Only the seeds that copy keys have the budget. It fails without the check |
+
+### etcd ends watches by itself
+
+With the watcher's exact tolerance, some cases of the source `etcd-auth` fail: etcd refuses its own token, or fails a login with `leader changed`. Three members of etcd 3.7.4 do both without Levee.
+On a loaded machine and without a fault, 1,551 of 11,252 new watches got `invalid auth token`. With paused members, 4 more of 5,257 got `leader changed`, and 2 `request timed out`.
+The likely cause of the first is that a simple token carries the consistent index from before its login, so that a lagging member does not wait for that entry.

@@ -6,3 +6,4 @@
 - **Fix.** Each handshake reads the files again.
 - **Cost.** Three small reads for each connection.
 - **Test.** `TestNewConnectionsTrustAReplacedAuthority`.
+- **Without the fix.** If the authorities are read only once, the test fails.

@@ -13,3 +13,5 @@
 **Cost.** An outage is up to 1 s longer, and after a restart it includes the read of all leases.
 
 **Tests.** `TestOutageEndsOnceTheSettingsAreReadAgain` and `TestOutageDuringAListingDelaysNoLaterOne`.
+
+**Without the fix.** If the outage ends with its segment, the first test fails in both cases. If the whole listing time counts, the second gets a delay of a minute.

@@ -9,3 +9,5 @@
 **Cost.** In such an archive, `--time` also fails for an idle period that ends with a change of users. The error names the start of that period, which has the same state. An outage in which only leases without keys have changed, and which ends without a restart, remains undetected. So does one whose users were read only in the second segment after it.
 
 **Test.** `TestUntimedUsersOfRelease040MakeALongSegmentAnOutage`.
+
+**Without the fix.** Without `inferOutage`, the test fails, because the time is restored.

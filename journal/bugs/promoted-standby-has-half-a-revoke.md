@@ -8,3 +8,4 @@
 - **Cost.** A new change in format 5, and one small record for each batch that deletes a leased key. A forced promotion also ends a live lease whose last key was deleted since the last listing, such as the session of a mutex that was just unlocked.
 - **Tests.** `TestForcedPromotionHasAllOfARevokeOrNone`, `TestCutoverKeepsALeaseWhoseLastKeyWasJustDeleted`.
 - **A standby's standby** had the same gap, because the first standby still lists such a lease. Its command now confirms no revision that the first has not (`TestForcedPromotionOfAStandbysStandbyHasAllOfARevokeOrNone`).
+- **Without the fix.** If no possible revoke is queued, `TestForcedPromotionHasAllOfARevokeOrNone` finds the revoked lease. If a confirmation removes none, `TestCutoverKeepsALeaseWhoseLastKeyWasJustDeleted` fails.

@@ -6,3 +6,4 @@
 - **Fix.** The target empties the queue when a session sets a lease before its first confirmation, as a snapshot and the earlier command do. While the copier is behind, a goroutine lists the leases after deletions. The copier uses the last such listing when it reaches its revision, also without the source.
 - **Cost.** A second listing while the copier is behind, 8 bytes for each lease in it, and one call to the target for each lease that it lacks.
 - **Tests.** `TestPromotionKeepsALeaseThatALaterSessionHasListed`, `TestPromotionKeepsALeaseThatOutlivedItsSpooledDeletion`.
+- **Without the fix.** Without `dropOutdatedRevokes`, the first test fails for a reload and for release 0.4.0. Without the listings during an outage, the second gets no confirmation.

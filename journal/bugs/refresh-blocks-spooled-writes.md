@@ -6,3 +6,4 @@
 - **Fix.** Every unary call of a periodic refresh to the source has the probe's timeout. Calls to the target have none, because a canceled batch would be lost.
 - **Cost.** None.
 - **Test.** `TestRefreshThatLosesTheSourceDoesNotBlockTheSpool`.
+- **Without the fix.** With a timeout only for the probe, the test passed on a loaded machine, because it stopped the target before the first refresh. It now waits for the listings of earlier refreshes, and then fails.

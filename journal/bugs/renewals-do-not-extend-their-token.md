@@ -13,3 +13,4 @@ With that fix, a restart of the client's member still ended its watch.
 - **Fix.** Until its first complete exchange, a member attempts one before it rejects a token, and waits up to 2 s for that.
 - **Limit.** A member that leads at once after its restart receives the others' extensions only with their next call. If all members restart together, the extensions are lost.
 - **Test.** `TestRestartedMemberAcceptsAnExtendedTokenAtOnce`.
+- **Without the fix.** If `ExtendToken` does nothing, both cases of `TestRequestsOfAnOpenStreamExtendItsToken` fail. If the server fetches no extensions, `TestRestartedMemberAcceptsAnExtendedTokenAtOnce` fails.

@@ -6,4 +6,6 @@
 
 **Fix.** A single operation is sent by itself.
 
+**Cost.** None.
+
 **Test.** `TestPrefixIsRestoredWithTheLargestValueOfAPut`.

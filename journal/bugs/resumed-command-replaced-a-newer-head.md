@@ -11,3 +11,5 @@
 **Cost.** One read at each start and after each delay. A pause between that check and the upload still has the old effect.
 
 **Test.** `TestResumedCommandKeepsTheHeadOfItsSuccessor`.
+
+**Without the fix.** Without the read of an overdue head, the test fails, because the command gets no error.

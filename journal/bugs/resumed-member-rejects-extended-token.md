@@ -12,3 +12,5 @@ A leader whose own table is outdated says so until the others have had two inter
 **Cost.** Rejecting an expired token can take 2 s after a start or a long election. Until every member runs release 0.5.0, the member makes one attempt and then rejects the token, because an earlier leader refuses all exchanges.
 
 **Test.** `TestReturnedMemberFetchesExtensionsBeforeItRejectsAToken` in `authenticate`.
+
+**Without the fix.** If any earlier exchange counts as current, both cases of the test fail. If a new leader's table counts at once, the leader's case fails.

@@ -6,3 +6,4 @@
 - **Fix.** The feed notes the leases of its Puts. A goroutine reads the TTL of each that no listing has covered after 1 to 2 s.
 - **Cost.** Such a TTL is read twice. The table has at most one lease for each KiB of `--memory-budget`; further ones still get 60 s.
 - **Test.** `TestSpooledKeyKeepsItsTTLAfterTheLossOfTheSource`.
+- **Without the fix.** If the spooled TTLs are not used, the test fails.

@@ -6,3 +6,4 @@
 - **Fix.** Each refresh reads it again while it is below 5, and then starts the records that need it.
 - **Cost.** One call a second to a standby of release 0.4.0.
 - **Test.** `TestStandbyRecordsItsSourcesHistoryAfterAnUpgradeDuringTheSession`.
+- **Without the fix.** If `adoptTargetFormat` does nothing, the test fails.

@@ -11,3 +11,5 @@
 **Cost.** One optional JSON field, and a line for each outage.
 
 **Tests.** `TestTimeInsideAnOutageIsRefusedAlthoughNoKeyHasChanged`, `TestIntervalEndsWithItsLastCompleteMark`.
+
+**Without the fix.** If `verify` lists no outage and ends an interval with its segment, both tests fail.

@@ -8,4 +8,6 @@
 
 **Fix.** A kept snapshot is recognized by a session without a feed.
 
+**Cost.** None. As for a restarted command, the kept snapshot's history is not checked again.
+
 **Test.** `TestWaitingFollowerFinishesTheReloadOfAnotherCommand` in `follow`.
