@@ -83,6 +83,8 @@ type faultCase struct {
 	hasDirectPeers bool
 	// removesUser deletes a user of a source with Auth as the fault begins.
 	removesUser bool
+	// repeatsWithSIGKILL gives every later cutover assumeUnchangedUsersFlag, and so needs no final check.
+	repeatsWithSIGKILL bool
 }
 
 func (c faultCase) getName() string {
@@ -118,6 +120,7 @@ func listFaultCases(sourceProgram string, seed uint64) (cases []faultCase) {
 			c.stopsGracefully = c.stopsGracefully || c.kind == resetFault
 			c.hasDirectPeers = random.IntN(3) > 0 && c.fault != (fault{sourceSubject, partitionFault})
 			c.removesUser = random.IntN(2) == 0 && strings.HasSuffix(sourceProgram, authSuffix)
+			c.repeatsWithSIGKILL = random.IntN(2) == 0
 			cases = append(cases, c)
 		}
 	}
@@ -190,6 +193,7 @@ func (c faultCase) runMigration(t *testing.T, binary string) {
 	} else {
 		c.runCutover(o)
 	}
+	o.assumesUnchangedUsers = o.assumesUnchangedUsers || c.repeatsWithSIGKILL
 	o.completeMigration(c.remedy)
 	o.waitForWrites()
 	o.waitUntil("a holder in the target", func() bool { return o.clients.hasHeldLock(targetClientName) })
@@ -224,7 +228,10 @@ func (c faultCase) runReload(o *operator) {
 	deletion, err := o.source.client.Delete(t.Context(), workloadPrefix+"old/1", clientv3.WithPrefix())
 	require.NoError(t, err)
 	compacted := deletion.Header.Revision + 1
-	o.waitUntil("the watcher", func() bool { return o.clients.getWatchedRevision() > compacted })
+	o.waitUntil("the watcher", func() bool {
+		require.NoError(t, o.clients.getWatchError())
+		return o.clients.getWatchedRevision() > compacted
+	})
 	require.NoError(t, getError(o.source.client.Compact(t.Context(), compacted)))
 	hasReloaded := func() bool { return o.clients.getStandbyRevision() >= compacted }
 	c.runFault(o, o.startFollower, reloadSteps, hasReloaded)

@@ -46,7 +46,7 @@ type operator struct {
 	isUserRemoved bool
 	// needsFinalCheck means that the source is an etcd with users, for which SIGKILL alone allows no promotion.
 	needsFinalCheck bool
-	// assumesUnchangedUsers means that a cutover has asked for assumeUnchangedUsersFlag, which it may need only without hasDirectPeers.
+	// assumesUnchangedUsers gives later cutovers assumeUnchangedUsersFlag. A cutover may ask for it only without hasDirectPeers.
 	assumesUnchangedUsers, hasDirectPeers bool
 	// needsStopCommand is false for a cutover from Levee that leaves the source running.
 	needsStopCommand bool
@@ -179,9 +179,6 @@ func (o *operator) waitForWrites() {
 
 // completeMigration returns once the target serves. Each step that does not promote it must let the source serve again.
 func (o *operator) completeMigration(remedy stoppingRemedy) {
-	if o.stopSignal = syscall.SIGKILL; o.needsFinalCheck {
-		o.stopSignal = syscall.SIGTERM
-	}
 	if o.isUserRemoved && remedy == promoteRemedy {
 		// The cutover's message excludes `levee migrate promote` after a change of users.
 		remedy = repeatRemedy
@@ -207,6 +204,7 @@ func (o *operator) completeMigration(remedy stoppingRemedy) {
 		o.startSource()
 		if o.isUserRemoved && wasSourceStopped && phase == changes.Streaming && o.commands[followerSubject].hasExited() {
 			// A command that starts beside a stopped source fails, and the cutover has asked for one to remove its fence.
+			require.False(o.t, o.commands[followerSubject].waitForLine("following the source|^panic"), "`levee migrate` has exited after its start")
 			o.startFollower()
 		}
 		if phase == changes.Stopping && remedy == abortRemedy {
@@ -216,8 +214,10 @@ func (o *operator) completeMigration(remedy stoppingRemedy) {
 			o.waitForWrites()
 		}
 		flags := []string{"--stop-timeout=15s"}
-		if o.assumesUnchangedUsers {
+		if o.stopSignal = syscall.SIGKILL; o.assumesUnchangedUsers {
 			flags = append(flags, assumeUnchangedUsersFlag)
+		} else if o.needsFinalCheck {
+			o.stopSignal = syscall.SIGTERM
 		}
 		o.startCutover(flags...)
 		o.waitForCutover()

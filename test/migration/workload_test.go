@@ -7,14 +7,12 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/base/wait"
@@ -46,6 +44,7 @@ type workload struct {
 	renewedLease clientv3.LeaseID
 	stopWriters  context.CancelFunc
 	writers      sync.WaitGroup
+	watchTokens  tokenTracker
 
 	mutex sync.Mutex
 	// The indexes of these maps are revisions.
@@ -65,11 +64,14 @@ func startWorkload(t *testing.T, endpoints []string, options workloadOptions) *w
 	require.NoError(t, err)
 	put, err := w.client.Put(t.Context(), renewedKey, "value", clientv3.WithLease(grant.ID))
 	require.NoError(t, err)
+	w.watchTokens.sourceID = put.Header.ClusterId
+	watchConfig := options.login.getConfig(endpoints)
+	watchConfig.DialOptions = w.watchTokens.getDialOptions()
 	go func(client *clientv3.Client, revision int64) {
 		for revision > 0 {
 			revision = w.recordEvents(client.Watch(t.Context(), workloadPrefix, clientv3.WithPrefix(), clientv3.WithRev(revision)), revision)
 		}
-	}(newClient(t, options.login.getConfig(endpoints)), put.Header.Revision)
+	}(newClient(t, watchConfig), put.Header.Revision)
 	ctx, cancel := context.WithCancel(t.Context())
 	w.stopWriters, w.lastWriteTime = cancel, time.Now()
 	for index := range options.writerCount {
@@ -78,16 +80,16 @@ func startWorkload(t *testing.T, endpoints []string, options workloadOptions) *w
 	return w
 }
 
-// recordEvents returns zero, or the revision from which to watch again after a failed login.
+// recordEvents returns zero, or the revision from which to watch again after the source has refused a token of the standby.
 func (w *workload) recordEvents(responses clientv3.WatchChan, firstRevision int64) (nextRevision int64) {
 	for response := range responses {
 		w.mutex.Lock()
-		if err := response.Err(); err != nil && w.login.user != "" && isLoginError(err) {
+		if err := response.Err(); w.watchTokens.isRefusalOfStandbyToken(err) {
 			defer w.mutex.Unlock()
 			return max(firstRevision, w.lastWatchedRevision+1)
 		}
 		if err := response.Err(); err != nil {
-			w.watchErr = err
+			w.watchErr = fmt.Errorf("%w (%s)", err, w.watchTokens.describeClusters())
 		}
 		for _, event := range response.Events {
 			revision, received := event.Kv.ModRevision, change{key: string(event.Kv.Key)}
@@ -102,13 +104,6 @@ func (w *workload) recordEvents(responses clientv3.WatchChan, firstRevision int6
 		w.mutex.Unlock()
 	}
 	return 0
-}
-
-// isLoginError reports a token of the other cluster, or an election during the Authenticate that precedes each stream. clientv3 ends a watch after both.
-func isLoginError(err error) bool {
-	return slices.ContainsFunc([]error{rpctypes.ErrInvalidAuthToken, rpctypes.ErrTimeout, rpctypes.ErrLeaderChanged}, func(cause error) bool {
-		return strings.Contains(err.Error(), cause.Error())
-	})
 }
 
 // writeKeys ignores failed writes, which may or may not take effect.
@@ -142,6 +137,12 @@ func (w *workload) writeKeys(ctx context.Context, writerIndex int) {
 		w.longestWritePause, w.lastWriteTime = max(w.longestWritePause, time.Since(w.lastWriteTime)), time.Now()
 		w.mutex.Unlock()
 	}
+}
+
+func (w *workload) getWatchError() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.watchErr
 }
 
 func (w *workload) getWriteCount() int {

@@ -1,0 +1,61 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+)
+
+// tokenTracker records which clusters have answered the last login and the last stream of a client that has one watch.
+type tokenTracker struct {
+	sourceID uint64
+	// These are cluster IDs. responderID is zero until the stream has a response.
+	issuerID, responderID atomic.Uint64
+}
+
+func (k *tokenTracker) getDialOptions() []grpc.DialOption {
+	recordLogin := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		err := invoke(ctx, method, request, response, connection, options...)
+		if token, isLogin := response.(*pb.AuthenticateResponse); isLogin && err == nil {
+			k.issuerID.Store(token.GetHeader().GetClusterId())
+		}
+		return err
+	}
+	trackStream := func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string, openStream grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		k.responderID.Store(0)
+		stream, err := openStream(ctx, description, connection, method, options...)
+		if err != nil {
+			return nil, err
+		}
+		return trackedStream{ClientStream: stream, tracker: k}, nil
+	}
+	return []grpc.DialOption{grpc.WithChainUnaryInterceptor(recordLogin), grpc.WithChainStreamInterceptor(trackStream)}
+}
+
+// isRefusalOfStandbyToken reports whether err, which may be nil, is the README's known issue of a watch with the standby's token.
+func (k *tokenTracker) isRefusalOfStandbyToken(err error) bool {
+	issuerID := k.issuerID.Load()
+	return err != nil && strings.Contains(err.Error(), rpctypes.ErrInvalidAuthToken.Error()) && issuerID != 0 && issuerID != k.sourceID && k.responderID.Load() == k.sourceID
+}
+
+func (k *tokenTracker) describeClusters() string {
+	return fmt.Sprintf("the source is cluster %x, the last token is from %x, and the stream's last response from %x", k.sourceID, k.issuerID.Load(), k.responderID.Load())
+}
+
+type trackedStream struct {
+	grpc.ClientStream
+	tracker *tokenTracker
+}
+
+func (s trackedStream) RecvMsg(message any) error {
+	err := s.ClientStream.RecvMsg(message)
+	if response, isWatch := message.(*pb.WatchResponse); isWatch && err == nil {
+		s.tracker.responderID.Store(response.GetHeader().GetClusterId())
+	}
+	return err
+}
