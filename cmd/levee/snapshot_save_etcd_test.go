@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
@@ -13,8 +14,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 
+	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/transfer/snapshot"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile/etcdfiletest"
 )
 
@@ -26,6 +30,8 @@ type simulatedEtcd struct {
 	address  string
 	database []byte
 	isCutOff atomic.Bool
+	// stallsSnapshot makes Snapshot omit its last part.
+	stallsSnapshot atomic.Bool
 	// readRevision is that of a Range, which a load balancer can send to another member.
 	readRevision atomic.Int64
 	// password is empty while Auth is off.
@@ -69,6 +75,10 @@ func (s *simulatedEtcd) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_Sn
 		return err
 	}
 	digest := sha256.Sum256(s.database)
+	if s.stallsSnapshot.Load() {
+		err := stream.Send(&pb.SnapshotResponse{Blob: s.database})
+		return errors.Join(err, wait.SleepFor(stream.Context(), 2*snapshot.DownloadStallTimeout))
+	}
 	return stream.Send(&pb.SnapshotResponse{Blob: append(s.database, digest[:]...)})
 }
 
@@ -78,7 +88,8 @@ func startSimulatedEtcd(t *testing.T, password string) (member *simulatedEtcd, p
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	member, server := &simulatedEtcd{address: listener.Addr().String(), database: database, password: password}, grpc.NewServer()
+	member = &simulatedEtcd{address: listener.Addr().String(), database: database, password: password}
+	server := grpc.NewServer(grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2}))
 	pb.RegisterAuthServer(server, member)
 	pb.RegisterKVServer(server, member)
 	pb.RegisterMaintenanceServer(server, member)
@@ -112,6 +123,14 @@ func TestSnapshotOfACutOffEtcdNeedsAllowStale(t *testing.T) {
 	require.NoError(t, saveSnapshot("--allow-stale"))
 	member.isCutOff.Store(false)
 	require.NoError(t, saveSnapshot())
+}
+
+func TestSnapshotSaveEndsADownloadThatStalls(t *testing.T) {
+	t.Parallel()
+	member, path, saveSnapshot := startSimulatedEtcd(t, "")
+	member.stallsSnapshot.Store(true)
+	require.ErrorContains(t, saveSnapshot(), "has sent no part of the backup")
+	require.NoFileExists(t, path)
 }
 
 func TestSnapshotOfAStaleEtcdBehindALoadBalancerNeedsAllowStale(t *testing.T) {

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -16,6 +17,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"levee.example/levee/internal/tools/expectedfailure"
 )
@@ -83,7 +85,8 @@ func TestDocumentedStopAllowsAFinalCheckBesideAGatewayWatch(t *testing.T) {
 }
 
 // startTCPProxy forwards url to backendURL. Like HAProxy, it keeps a connection for retryDuration if the backend refuses it.
-func startTCPProxy(t *testing.T, backendURL string, retryDuration time.Duration) (url string) {
+// Once resetContext has ended, it resets every connection.
+func startTCPProxy(resetContext context.Context, t *testing.T, backendURL string, retryDuration time.Duration) (url string) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, listener.Close()) })
@@ -95,6 +98,10 @@ func startTCPProxy(t *testing.T, backendURL string, retryDuration time.Duration)
 			}
 			go func() {
 				defer func() { _ = frontend.Close() }() // No result depends on it.
+				defer context.AfterFunc(resetContext, func() {
+					_ = frontend.(*net.TCPConn).SetLinger(0) // The connection may be closed already.
+					_ = frontend.Close()
+				})()
 				backend, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(backendURL, "http://"))
 				if err != nil {
 					time.Sleep(retryDuration)
@@ -133,6 +140,35 @@ func TestChangeOfUsersAfterTheCutoversListenerHasClosedIsNotLost(t *testing.T) {
 	require.FailNow(t, "the cutover's listener never drained first")
 }
 
+func TestChangeOfUsersAfterAResetOfTheCutoversConnectionsIsNotLost(t *testing.T) {
+	t.Parallel()
+	// etcd usually drains the cutover's listener first, and the other one accepts calls until then.
+	for range 10 {
+		m := startEtcdMigration(t)
+		resetContext, resetConnections := context.WithCancel(t.Context())
+		t.Cleanup(resetConnections)
+		proxyURL, etcd := startTCPProxy(resetContext, t, m.source.endpoints[0], 0), m.source.processes[0].command
+		etcd.Args = append(etcd.Args, "--advertise-client-urls", proxyURL)
+		otherClient := m.addSourceListeners("127.0.0.2")[0]
+		m.migrator = newMigrator(t, m.binary, []string{proxyURL}, []string{m.target.ClientURL})
+		m.addSourceUser()
+		// This stream prolongs the drain beyond the reset.
+		connection := m.sourceClient.ActiveConnection()
+		require.NoError(t, getError(pb.NewLeaseClient(connection).LeaseKeepAlive(t.Context(), grpc.WaitForReady(true))))
+		cutover := m.startUntil("stopping the source", "cutover", "--stop-source-command", m.getSignalCommand("TERM"))
+		require.True(t, connection.WaitForStateChange(t.Context(), connectivity.Ready))
+		// The cutover checks the users every 125 ms of the drain, and reports nothing of that. It must not promote after any number of checks.
+		time.Sleep(time.Second)
+		resetConnections()
+		if getError(pb.NewAuthClient(otherClient.ActiveConnection()).UserDelete(t.Context(), &pb.AuthUserDeleteRequest{Name: "user"})) == nil {
+			require.False(t, cutover.waitForLine("promoting the target"), "the target has a user whose deletion etcd has acknowledged")
+			return
+		}
+		cutover.kill()
+	}
+	require.FailNow(t, "the cutover's listener never drained first")
+}
+
 func (m etcdMigration) advertisePeerURL(url string) {
 	members, err := m.sourceClient.MemberList(m.t.Context())
 	require.NoError(m.t, err)
@@ -162,7 +198,7 @@ func TestCutoverPromotesAfterItsTimeoutIfAPeerURLIsNotEtcdsListener(t *testing.T
 			t.Parallel()
 			m, expectedText := startEtcdMigration(t), "writes will pause for at least 15s"
 			if name == "proxy" {
-				m.advertisePeerURL(startTCPProxy(t, m.source.members[0].PeerURL, 2500*time.Millisecond))
+				m.advertisePeerURL(startTCPProxy(t.Context(), t, m.source.members[0].PeerURL, 2500*time.Millisecond))
 				expectedText = "waiting up to 15s"
 			} else {
 				m.advertiseLocalhost(name)

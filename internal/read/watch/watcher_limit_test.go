@@ -83,7 +83,7 @@ func TestWatchOfNodeAboveTheLimitIsCreatedAndThenCanceled(t *testing.T) {
 	s := f.openStreamWithUserAgent("grpc-node-js/1.14.0")
 	limit := new(singleWatcherLimit)
 	s.server.SetWatcherLimit(limit)
-	running := s.createWatch(&pb.WatchCreateRequest{Key: []byte("a")})
+	running := s.createWatch(&pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte("b")})
 	f.putKeys("other/", 3, 1)
 	header := newTestHeader(f.getRevision())
 
@@ -99,7 +99,14 @@ func TestWatchOfNodeAboveTheLimitIsCreatedAndThenCanceled(t *testing.T) {
 	s.requireNext(&pb.WatchResponse{Header: header, WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reasonEmptyRange})
 	require.EqualValues(t, 1, limit.watcherCount.Load())
 	limit.RemoveWatcher()
-	require.False(t, s.createWatch(&pb.WatchCreateRequest{Key: []byte("b")}).Canceled)
+	// A refused watch is created too, so only an event shows that a watch runs.
+	admitted := s.createWatch(&pb.WatchCreateRequest{Key: []byte("b"), RangeEnd: []byte("c")})
+	f.putKeys("b", 1, 1)
+	response := s.requireResponse()
+	require.True(t, response.WatchId == admitted.WatchId && len(response.Events) == 1, "response %v", response)
+	f.putKeys("a", 1, 1)
+	response = s.requireResponse()
+	require.True(t, response.WatchId == running.WatchId && len(response.Events) == 1, "response %v", response)
 }
 
 // npm's etcd3 resumes each watch after its last response.

@@ -2,6 +2,7 @@ package member_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -69,13 +71,23 @@ func TestCallsThatRequireALeaderWaitForAnElection(t *testing.T) {
 
 	// The watch waits for three election timeouts. On a busy disk, the start alone can take longer, and that attempt shows nothing.
 	for deadline := time.Now().Add(testTimeout); ; follower.WaitUntilReady() {
+		stopTime := time.Now()
 		stopLeader()
-		stopTime, stream := time.Now(), openWatch()
+		startTime, stream := time.Now(), openWatch()
+		var response *pb.WatchResponse
+		var err error
+		var waitDuration time.Duration
+		var receiver sync.WaitGroup
+		receiver.Go(func() {
+			response, err = stream.Recv()
+			waitDuration = time.Since(stopTime)
+		})
 		leader.Start()
-		startDuration := time.Since(stopTime)
-		response, err := stream.Recv()
-		if err == nil || startDuration < electionTimeout || time.Now().After(deadline) {
-			require.NoError(t, err, "the start took %s", startDuration)
+		startDuration := time.Since(startTime)
+		receiver.Wait()
+		hasWaitExpired := errors.Is(err, rpctypes.ErrGRPCNoLeader) && waitDuration >= 3*electionTimeout
+		if !hasWaitExpired || startDuration < electionTimeout || time.Now().After(deadline) {
+			require.NoError(t, err, "the start took %s, and the watch %s", startDuration, waitDuration)
 			require.True(t, response.Created)
 			break
 		}

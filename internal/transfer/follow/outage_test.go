@@ -139,6 +139,8 @@ func TestRefreshThatLosesTheSourceDoesNotBlockTheSpool(t *testing.T) {
 	_, stop := startFollowing(t, p.options.Options, p.target)
 	defer stop()
 	p.waitForTargetStatus(func(status changes.Status) bool { return status.Phase == changes.Streaming && status.RenewalCount > 3 })
+	// The phase begins before the first refresh.
+	p.waitForSourceListing()
 	p.target.Stop()
 	// The next refresh starts within a second, gets an answer from the source, and waits for the target.
 	time.Sleep(2 * time.Second)

@@ -212,13 +212,16 @@ func TestNoProposedCommandStopsApply(t *testing.T) {
 	var liveVersionCount int64
 	for seed := range uint64(seedCount) {
 		m := applytest.NewMember(t)
-		// The budget limits a copied key, and DefaultMaxKeyBytes that of a client.
-		m.Executor = execute.NewExecutor(execute.Options{
-			Node: m, Applier: m.Applier, Store: m.Store, Space: m, GetSmallestBudgetBytes: func() int64 { return execute.DefaultMaxKeyBytes * budget.BytesPerKeyByte },
-		})
+		// The budget limits a copied key. It would also hide a missing check of a client's key against DefaultMaxKeyBytes, so the other seeds have none.
+		copiesKeys := seed%2 == 0
+		if copiesKeys {
+			m.Executor = execute.NewExecutor(execute.Options{
+				Node: m, Applier: m.Applier, Store: m.Store, Space: m, GetSmallestBudgetBytes: func() int64 { return execute.DefaultMaxKeyBytes * budget.BytesPerKeyByte },
+			})
+		}
 		g := requestGenerator{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, member: m}
 		for range requestCount {
-			if phase := m.GetFollowStatus().Phase; seed%2 == 0 && (phase == changes.Independent || phase.IsFollowing() && g.IntN(8) > 0) {
+			if phase := m.GetFollowStatus().Phase; copiesKeys && (phase == changes.Independent || phase.IsFollowing() && g.IntN(8) > 0) {
 				g.sendFollowRequest()
 			} else {
 				g.sendClientRequest()
