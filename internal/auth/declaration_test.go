@@ -154,3 +154,21 @@ func TestMemberWithAnOlderLogAcceptsADeclarationIfRootIsUnchanged(t *testing.T) 
 	statusCode, body := c.declareLost(lagging, lost, testPassword)
 	require.Equal(t, http.StatusOK, statusCode, body)
 }
+
+// The empty voter has acknowledged the change of the password, so the stale one cannot tell whether its log has every committed change.
+func TestStaleVoterBesideAnEmptyOneRefusesADeclaration(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	stale, absent, emptied := c.members[0], c.members[1], c.members[2]
+	stale.Stop()
+	absent.WaitUntilReady()
+	c.requireSuccess(c.newClient(absent, "root").UserChangePassword(c.ctx, "root", "new"))
+	absent.Stop()
+	emptied.Stop()
+	require.NoError(t, os.RemoveAll(emptied.DataDirectory))
+	startUnverified(t, stale, emptied)
+
+	statusCode, body := c.declareLost(stale, absent, testPassword)
+	require.Equal(t, http.StatusConflict, statusCode, body)
+	require.Contains(t, body, "nothing was changed")
+}

@@ -51,11 +51,13 @@ func (n *Node) CheckAuthIsCurrent(ctx context.Context, lostIDs []NodeID, ownVers
 		return err
 	}
 	newestID, newest, undamagedCount := current.id, ownVersion, 1
-	var silentNames []string
+	var silentNames, damagedNames []string
 	for _, id := range otherIDs {
 		if description, hasAnswered := descriptions[id]; !hasAnswered {
 			silentNames = append(silentNames, current.known.DescribeMember(id))
-		} else if !description.IsDamaged {
+		} else if description.IsDamaged {
+			damagedNames = append(damagedNames, current.known.DescribeMember(id))
+		} else {
 			undamagedCount++
 			if description.Auth.Supersedes(newest) {
 				newestID, newest = id, description.Auth
@@ -65,6 +67,8 @@ func (n *Node) CheckAuthIsCurrent(ctx context.Context, lostIDs []NodeID, ownVers
 	switch name := current.known.DescribeMember(newestID); {
 	case len(silentNames) > 0 && !membership.IsMajority(undamagedCount, len(voterIDs)):
 		return fmt.Errorf("nothing was changed, because a majority must run, and %s did not answer", strings.Join(silentNames, ", "))
+	case !membership.IsMajority(undamagedCount, len(voterIDs)):
+		return fmt.Errorf("nothing was changed, because a majority must have its data, and that of %s is lost; see --force-new-cluster", strings.Join(damagedNames, ", "))
 	case newest.IsIncomplete:
 		return fmt.Errorf("nothing was changed, because member %s has a newer log than this one, and has not yet reported its users and roles; repeat the command", name)
 	case newest.RootDigest != "" && newest.RootDigest != ownVersion.RootDigest:
