@@ -2,6 +2,7 @@ package auth_test
 
 import (
 	"context"
+	"net/http"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 const (
@@ -20,11 +22,17 @@ const (
 // requireExtendedToken uses a token from issuer until its own expiry time has passed, and then requires that checkToken succeeds.
 // It repeats a failed attempt only if the machine was so slow that the token could expire between two uses.
 func (c *cluster) requireExtendedToken(issuer *membertest.Member, prepareUse func(context.Context) (useToken func() error), checkToken func(context.Context) error) {
+	c.requireExtendedTokenOfLifetime(extendedTokenLifetime, issuer, prepareUse, checkToken)
+}
+
+func (c *cluster) requireExtendedTokenOfLifetime(
+	lifetime time.Duration, issuer *membertest.Member, prepareUse func(context.Context) (useToken func() error), checkToken func(context.Context) error,
+) {
 	for {
 		previousTime, maxInterval := time.Now(), time.Duration(0)
 		alice := c.authenticateUser(issuer, "alice")
 		// The expiry time of a token is rounded up to seconds.
-		endTime, useToken := time.Now().Add(extendedTokenLifetime+3*time.Second/2), prepareUse(alice)
+		endTime, useToken := time.Now().Add(lifetime+3*time.Second/2), prepareUse(alice)
 		var err error
 		for isLast := false; !isLast && err == nil; time.Sleep(extendedTokenLifetime / 30) {
 			startTime := time.Now()
@@ -35,7 +43,7 @@ func (c *cluster) requireExtendedToken(issuer *membertest.Member, prepareUse fun
 			}
 			previousTime, maxInterval = startTime, max(maxInterval, time.Since(previousTime))
 		}
-		if err == nil || maxInterval < extendedTokenLifetime/3 || c.ctx.Err() != nil {
+		if err == nil || maxInterval < lifetime/3 || c.ctx.Err() != nil {
 			require.NoError(c.t, err)
 			return
 		}
@@ -97,5 +105,62 @@ func TestRestartedMemberAcceptsAnExtendedTokenAtOnce(t *testing.T) {
 		restarted.Stop()
 		restarted.Start()
 		return readKey(alice, c.dialMember(restarted))
+	})
+}
+
+// requireTokenAfterRestart extends a token on the last member, and passes it to restartAndCheck with the members, of which the leader is the last.
+// Its lifetime is the shortest one with the full interval between two exchanges.
+func requireTokenAfterRestart(t *testing.T, memberCount int, restartAndCheck func(context.Context, *cluster, []*membertest.Member) error) {
+	c := startCluster(t, memberCount, "--auth-token-ttl=16")
+	issuer := c.members[memberCount-1]
+	connection := c.dialMember(issuer)
+	c.requireExtendedTokenOfLifetime(16*time.Second, issuer, func(alice context.Context) func() error {
+		return func() error { return readKey(alice, connection) }
+	}, func(alice context.Context) error {
+		var followers, leaders []*membertest.Member
+		for _, member := range c.members {
+			status, err := pb.NewMaintenanceClient(c.dialMember(member)).Status(alice, &pb.StatusRequest{})
+			if err != nil {
+				return err
+			} else if status.Leader == status.Header.MemberId {
+				leaders = append(leaders, member)
+			} else {
+				followers = append(followers, member)
+			}
+		}
+		return restartAndCheck(alice, c, append(followers, leaders...))
+	})
+}
+
+func restartInTurnAndRead(alice context.Context, c *cluster, members []*membertest.Member) error {
+	for _, member := range members {
+		member.Stop()
+		member.Start()
+		require.Eventually(c.t, func() bool {
+			statusCode, _ := sendHTTPRequest(c.ctx, member, "GET /readyz", "", nil)
+			return statusCode == http.StatusOK
+		}, testTimeout, time.Millisecond)
+	}
+	return readKey(alice, c.dialMember(members[0]))
+}
+
+func TestRollingRestartKeepsTheExtensionOfAToken(t *testing.T) {
+	t.Parallel()
+	requireTokenAfterRestart(t, 3, restartInTurnAndRead)
+}
+
+func TestRestartOfASoleMemberKeepsTheExtensionOfAToken(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "invalid auth token", func(t *testing.T) { requireTokenAfterRestart(t, 1, restartInTurnAndRead) })
+}
+
+func TestAuthStatusOfARestartedMemberAcceptsAnExtendedToken(t *testing.T) {
+	t.Parallel()
+	requireTokenAfterRestart(t, 3, func(alice context.Context, c *cluster, members []*membertest.Member) error {
+		members[0].Stop()
+		members[0].Start()
+		members[0].WaitUntilReady()
+		_, err := pb.NewAuthClient(c.dialMember(members[0])).AuthStatus(alice, &pb.AuthStatusRequest{})
+		return err
 	})
 }

@@ -146,6 +146,15 @@ func (a *Authenticator) FetchExtensions(ctx context.Context, shouldRetry bool) (
 	return true
 }
 
+// FetchFirstExtensions attempts an exchange unless one has succeeded in this process. The other members may be restarted afterwards.
+func (a *Authenticator) FetchFirstExtensions(ctx context.Context) {
+	if a.options.Tokens.getIdleLifetime() > 0 && !a.freshness.hasExchangedSince(time.Time{}) {
+		ctx, cancel := context.WithTimeout(ctx, maxExchangeInterval)
+		defer cancel()
+		a.requestExchange(ctx)
+	}
+}
+
 // requestExchange returns after the next attempt of ShareExtensions, which concurrent callers share.
 func (a *Authenticator) requestExchange(ctx context.Context) {
 	select {

@@ -83,7 +83,12 @@ func (s *Server) authenticateUser(caller Caller, state *auth.State, request *pb.
 // getAuthStatus needs no credentials, but refuses invalid ones, as etcd does.
 func (s *Server) getAuthStatus(caller Caller, state *auth.State, _ *pb.AuthStatusRequest) (proto.Message, error) {
 	session := session{server: s, caller: caller}
-	if _, err := session.authorizeIn(state, func(auth.Principal) error { return nil }); err != nil && !errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
+	allowAll := func(auth.Principal) error { return nil }
+	_, err := session.authorizeIn(state, allowAll)
+	if errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) && !session.isIdentified() {
+		_, err = session.authorizeExpiredToken(allowAll)
+	}
+	if err != nil && !errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
 		return nil, err
 	}
 	return &pb.AuthStatusResponse{Header: s.newCurrentHeader(), Enabled: state.IsEnabled(), AuthRevision: state.GetRevision()}, nil

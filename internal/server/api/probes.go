@@ -129,6 +129,10 @@ func (s *Server) checkSerializableRead(context.Context) error {
 
 func (s *Server) checkLinearizableRead(ctx context.Context) error {
 	quorumErr, standbyErr := s.checkQuorum(ctx), s.checkNotFollowing()
+	if quorumErr == nil && s.Executor.GetAuthState().IsEnabled() {
+		// A rolling restart continues once this check has passed.
+		s.Authenticator.FetchFirstExtensions(ctx)
+	}
 	if quorumErr == nil && standbyErr != nil {
 		return followingError{standbyErr}
 	}
