@@ -122,7 +122,8 @@ func requireTokenAfterRestart(t *testing.T, memberCount int, restartAndCheck fun
 			status, err := pb.NewMaintenanceClient(c.dialMember(member)).Status(alice, &pb.StatusRequest{})
 			if err != nil {
 				return err
-			} else if status.Leader == status.Header.MemberId {
+			}
+			if status.Leader == status.Header.MemberId {
 				leaders = append(leaders, member)
 			} else {
 				followers = append(followers, member)
