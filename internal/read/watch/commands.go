@@ -33,8 +33,6 @@ type commandKind int
 const (
 	commandCreate commandKind = iota
 	commandRefuse
-	commandCreateRefused
-	commandCancelRefused
 	commandDeny
 	commandCancelDenied
 	commandCancel
@@ -47,7 +45,7 @@ type command struct {
 	kind     commandKind
 	watcher  *watcher
 	keyRange mvcc.KeyRange
-	// firstRevision is the result of skipUnchangedHistory, or the start revision in a commandCreateRefused.
+	// firstRevision is the result of skipUnchangedHistory.
 	firstRevision mvcc.Revision
 	// refusalReason, in a commandCreate, cancels the watcher as soon as it is created.
 	refusalReason string
@@ -150,7 +148,7 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 	// Clients retry a failed stream by themselves, but that would restart its other watches.
 	// A watcher larger than the pool is refused at once, and a retry cannot succeed.
 	if errors.Is(err, budget.ErrExhausted) && !s.dropsRefusals && (s.reservedWatcherCount.Load() > 0 || costBytes > s.hub.options.WatcherPool.GetLimitBytes()) {
-		return s.newLimitRefusal(request, rpctypes.ErrTooManyRequests.Error()), nil
+		return &command{kind: commandRefuse, refusalReason: rpctypes.ErrTooManyRequests.Error()}, nil
 	}
 	if err != nil {
 		return nil, err
@@ -164,7 +162,7 @@ func (s *Stream) prepareCreate(request *pb.WatchCreateRequest, reserveBytes rese
 	// grpc-proxy drops a refusal, so its watch is created and then canceled.
 	if denial != "" && !s.mayDropDenial(isProxy) {
 		reservation.Release()
-		return s.newLimitRefusal(request, denial), nil
+		return &command{kind: commandRefuse, refusalReason: denial}, nil
 	}
 	if isProxy {
 		s.hasProxyWatcher.Store(true)
@@ -211,6 +209,10 @@ func (s *Stream) executeNextCommand() (waitReason, error) {
 	}
 	s.round.commandCount++
 	if response := s.executeCommand(s.takeCommand()); response != nil {
+		// Running watches keep their stream, because their resumption could fail.
+		if s.stopsAfterRefusal && response.Created && response.Canceled && s.reservedWatcherCount.Load() == 0 {
+			defer s.End(errWatchRefused)
+		}
 		return waitNone, s.writeResponse(p, response)
 	}
 	p.discard()
@@ -245,10 +247,6 @@ func (s *Stream) executeCommand(c *command) *pb.WatchResponse {
 		return s.createAuthorizedWatcher(c)
 	case commandRefuse:
 		return s.newRefusal(c.refusalReason)
-	case commandCreateRefused:
-		return s.createRefusedWatch(c)
-	case commandCancelRefused:
-		return &pb.WatchResponse{Header: s.newCurrentHeader(), WatchId: c.watchID, Canceled: true, CancelReason: c.refusalReason}
 	case commandDeny:
 		return s.denyWatch(c.refusalReason)
 	case commandCancelDenied:

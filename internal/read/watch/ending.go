@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"fmt"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -10,6 +11,9 @@ import (
 
 // endingIntervalCount monitor intervals, 1 s by default, limit the time from End to the end of a stream.
 const endingIntervalCount = 4
+
+// errWatchRefused follows a refusal, so that a client with stopsAfterRefusal sends its remaining create requests on a new stream.
+var errWatchRefused = fmt.Errorf("%w: a watch was refused; resume the others", ErrAborted)
 
 // ending is the state of a stream after its first End.
 type ending struct {

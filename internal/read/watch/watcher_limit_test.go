@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 var errTooManyWatchers = errors.New("too many watchers")
@@ -76,44 +77,58 @@ func TestWatchOfPythonAboveTheLimitEndsItsStream(t *testing.T) {
 	require.Zero(t, limit.watcherCount.Load())
 }
 
-// npm's etcd3 sends no create request on a stream after a response with both created and canceled.
-func TestWatchOfNodeAboveTheLimitIsCreatedAndThenCanceled(t *testing.T) {
+const nodeUserAgent = "grpc-node-js/1.14.0"
+
+// After a creation, npm's etcd3 can discard the cancellation of a watch, or wait indefinitely in Watcher.cancel.
+func TestWatchOfNodeAboveTheLimitIsRefusedAndTheOthersContinue(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Options{})
-	s := f.openStreamWithUserAgent("grpc-node-js/1.14.0")
-	limit := new(singleWatcherLimit)
-	s.server.SetWatcherLimit(limit)
-	running := s.createWatch(&pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte("b")})
-	f.putKeys("other/", 3, 1)
-	header := newTestHeader(f.getRevision())
-
-	s.sendCreate(&pb.WatchCreateRequest{Key: []byte("b"), StartRevision: 2})
-	s.sendCreate(&pb.WatchCreateRequest{Key: []byte("b"), WatchId: 7})
-	s.requireNext(&pb.WatchResponse{Header: newTestHeader(1), WatchId: running.WatchId + 1, Created: true})
-	s.requireNext(&pb.WatchResponse{Header: header, WatchId: running.WatchId + 1, Canceled: true, CancelReason: errTooManyWatchers.Error()})
-	s.requireNext(&pb.WatchResponse{Header: header, WatchId: 7, Created: true})
-	s.requireNext(&pb.WatchResponse{Header: header, WatchId: 7, Canceled: true, CancelReason: errTooManyWatchers.Error()})
-
-	// etcd has this refusal too.
-	s.sendCreate(&pb.WatchCreateRequest{Key: []byte("b"), RangeEnd: []byte("a")})
-	s.requireNext(&pb.WatchResponse{Header: header, WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reasonEmptyRange})
-	require.EqualValues(t, 1, limit.watcherCount.Load())
-	limit.RemoveWatcher()
-	// A refused watch is created too, so only an event shows that a watch runs.
-	admitted := s.createWatch(&pb.WatchCreateRequest{Key: []byte("b"), RangeEnd: []byte("c")})
-	f.putKeys("b", 1, 1)
+	s := f.openStreamWithUserAgent(nodeUserAgent)
+	s.server.SetWatcherLimit(new(singleWatcherLimit))
+	running := s.createWatch(&pb.WatchCreateRequest{Key: []byte("a")})
+	s.sendCreate(&pb.WatchCreateRequest{Key: []byte("b")})
+	s.requireNext(&pb.WatchResponse{Header: newTestHeader(f.getRevision()), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: errTooManyWatchers.Error()})
+	f.Put("a", "1")
 	response := s.requireResponse()
-	require.True(t, response.WatchId == admitted.WatchId && len(response.Events) == 1, "response %v", response)
-	f.putKeys("a", 1, 1)
-	response = s.requireResponse()
-	require.True(t, response.WatchId == running.WatchId && len(response.Events) == 1, "response %v", response)
+	require.Equal(t, running.WatchId, response.WatchId)
+	require.Len(t, response.Events, 1)
+}
+
+// npm's etcd3 sends no create request on a stream after a response with both created and canceled.
+func TestRefusalEndsAStreamOfNodeWithoutWatchers(t *testing.T) {
+	t.Parallel()
+	s, limit := newFixture(t, Options{}).openStreamWithUserAgent(nodeUserAgent), new(singleWatcherLimit)
+	s.server.SetWatcherLimit(limit)
+	require.NoError(t, limit.AddWatcher())
+	s.sendCreate(&pb.WatchCreateRequest{Key: []byte("a")})
+	response := s.requireResponse()
+	require.True(t, response.Created && response.Canceled, "response %v", response)
+	s.sendProgressRequest()
+	_, err := s.receive()
+	require.ErrorIs(t, err, ErrAborted)
+}
+
+// Only a response with created alone, or the end of the stream, makes npm's etcd3 send its next create request.
+func TestNodeWithARunningWatchCanCreateOneAfterARefusal(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "etcd3 sends no further create request", func(t *testing.T) {
+		f := newFixture(t, Options{})
+		s := f.openStreamWithUserAgent(nodeUserAgent)
+		s.server.SetWatcherLimit(new(singleWatcherLimit))
+		s.createWatch(&pb.WatchCreateRequest{Key: []byte("a")})
+		s.sendCreate(&pb.WatchCreateRequest{Key: []byte("b")})
+		require.True(t, s.requireResponse().Canceled)
+		f.Put("a", "1")
+		response, err := s.receive()
+		require.True(t, err != nil || response.Created, "etcd3 sends no further create request")
+	})
 }
 
 // npm's etcd3 resumes each watch after its last response.
 func TestStreamOfNodeEndsAfterItsProgress(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Options{MonitorInterval: time.Minute})
-	s := f.openStreamWithUserAgent("grpc-node-js/1.14.0")
+	s := f.openStreamWithUserAgent(nodeUserAgent)
 	idle := s.createWatch(&pb.WatchCreateRequest{Key: []byte("a")})
 	f.putKeys("other/", 3, 1)
 	f.Compact(mvcc.Revision(f.getRevision()))
