@@ -75,13 +75,20 @@ func (s *Stream) queueCommand(command *command) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(s.commands) >= maxQueuedCommandCount && !s.isEnded {
-		// Nothing else notices the end of the transport during this wait.
-		stop := context.AfterFunc(s.transport.Context(), func() { s.fail(s.transport.Context().Err()) })
-		s.changed.Wait()
-		stop()
+		s.waitForSenderLocked()
+	}
+	if command.kind == commandCancel {
+		s.pendingCancelCount++
 	}
 	s.commands = append(s.commands, command)
 	return s.err
+}
+
+func (s *Stream) waitForSenderLocked() {
+	// Nothing else notices the end of the transport during this wait.
+	stop := context.AfterFunc(s.transport.Context(), func() { s.fail(s.transport.Context().Err()) })
+	s.changed.Wait()
+	stop()
 }
 
 // receiveCommand returns nil for a request of an unknown kind, which etcd also ignores, and for one that it passes to startProxyCreate.
@@ -253,6 +260,7 @@ func (s *Stream) executeCommand(c *command) *pb.WatchResponse {
 		header := s.newCurrentHeader()
 		return &pb.WatchResponse{Header: header, WatchId: noWatchID, Canceled: true, CancelReason: c.refusalReason, CompactRevision: header.Revision}
 	case commandCancel:
+		defer s.finishCancel()
 		if w := s.watchers[c.watchID]; w != nil {
 			if s.pendingEviction.Load() != nil {
 				revision := w.getEvictionRevision(s.hub.getPublishedRevision())

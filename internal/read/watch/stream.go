@@ -68,9 +68,11 @@ type Stream struct {
 
 	// mutex protects the fields below, and the watchers' cursors.
 	mutex sync.Mutex
-	// changed is signaled when commands shrinks, and when isEnded is set.
+	// changed is signaled when commands or pendingCancelCount shrinks, and when isEnded is set.
 	changed  sync.Cond
 	commands []*command
+	// pendingCancelCount counts the cancel requests that are queued or being executed.
+	pendingCancelCount int
 	// Every watcher with a backlog is in queue, which rounds visit, or in loadingWatchers until its load is done.
 	queue           []*watcher
 	loadingWatchers map[*watcher]struct{}

@@ -16,10 +16,42 @@ func (s *Stream) countWatcher() (denial string, err error) {
 	if s.watcherLimit == nil {
 		return "", nil
 	}
-	if err = s.watcherLimit.AddWatcher(); err == nil || s.dropsRefusals {
+	// A watch that an earlier request cancels must not count against this one.
+	hasPendingCancels := s.hasPendingCancels()
+	if err = s.watcherLimit.AddWatcher(); err != nil && hasPendingCancels {
+		if err := s.waitForCancels(); err != nil {
+			return "", err
+		}
+		err = s.watcherLimit.AddWatcher()
+	}
+	if err == nil || s.dropsRefusals {
 		return "", err
 	}
 	return err.Error(), nil
+}
+
+func (s *Stream) hasPendingCancels() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.pendingCancelCount > 0
+}
+
+// waitForCancels returns the stream's failure, if it has one.
+func (s *Stream) waitForCancels() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.pendingCancelCount > 0 && !s.isEnded {
+		s.waitForSenderLocked()
+	}
+	return s.err
+}
+
+// finishCancel follows the execution of a commandCancel.
+func (s *Stream) finishCancel() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pendingCancelCount--
+	s.changed.Broadcast()
 }
 
 // releaseWatcherCharges returns what prepareCreate has acquired for w.

@@ -1,7 +1,9 @@
 package watch
 
 import (
+	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/tools/expectedfailure"
 )
@@ -75,6 +78,54 @@ func TestWatchOfPythonAboveTheLimitEndsItsStream(t *testing.T) {
 	_, err := s.receive()
 	require.ErrorIs(t, err, errTooManyWatchers)
 	require.Zero(t, limit.watcherCount.Load())
+}
+
+// notifyingWatcherLimit signals isExceeded when it refuses a watcher.
+type notifyingWatcherLimit struct {
+	singleWatcherLimit
+	isExceeded wait.Signal
+}
+
+func (l *notifyingWatcherLimit) AddWatcher() error {
+	err := l.singleWatcherLimit.AddWatcher()
+	if err != nil {
+		l.isExceeded.Notify()
+	}
+	return err
+}
+
+// replaceWatchWithBlockedSender cancels the only watch of the result, and returns once the next one has reached the limit.
+func replaceWatchWithBlockedSender(t *testing.T) *testStream {
+	f, limit := newFixture(t, Options{}), &notifyingWatcherLimit{isExceeded: wait.NewSignal()}
+	s := f.openStreamWithUserAgent(pythonUserAgent)
+	s.server.SetWatcherLimit(limit)
+	replaced := s.createWatch(&pb.WatchCreateRequest{Key: []byte("a")})
+	for index := 0; s.IsWritable(); index++ {
+		f.Put("a", strings.Repeat("v", 4<<10))
+		require.Eventually(t, func() bool { return s.getQueuedPieceCount() > index }, testTimeout, time.Millisecond)
+	}
+	s.sendCancel(replaced.WatchId)
+	s.sendCreate(&pb.WatchCreateRequest{Key: []byte("b")})
+	<-limit.isExceeded
+	return s
+}
+
+func TestCanceledWatchDoesNotCountForTheNextRequest(t *testing.T) {
+	t.Parallel()
+	s := replaceWatchWithBlockedSender(t)
+	response := s.requireResponse()
+	for !response.Created {
+		response = s.requireResponse()
+	}
+	require.False(t, response.Canceled, "response %v", response)
+}
+
+func TestStreamClosesWhileAWatchWaitsForACancellation(t *testing.T) {
+	t.Parallel()
+	s := replaceWatchWithBlockedSender(t)
+	s.cancel()
+	<-s.done
+	require.ErrorIs(t, s.result, context.Canceled)
 }
 
 const nodeUserAgent = "grpc-node-js/1.14.0"
