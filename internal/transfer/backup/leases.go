@@ -38,8 +38,8 @@ type leaseTable struct {
 	listingCount uint64
 	// firstIndex is the session's first segment.
 	firstIndex segmentIndex
-	// snapshotListingCounts maps each lease that only a snapshot has shown to listingCount after its download.
-	snapshotListingCounts map[mvcc.LeaseID]uint64
+	// uncheckedSnapshots has those that no later listing has followed, oldest first.
+	uncheckedSnapshots []snapshotLeases
 }
 
 // unreadLease has the first and the last revision of the Puts that need a read of the lease.
@@ -62,7 +62,6 @@ const listingsPerProvisionalRead = 4
 func newLeaseTable(open segmentRecord) leaseTable {
 	return leaseTable{
 		firstIndex: open.Index, inheritedRevision: open.UnreadLeaseRevision, recorded: map[mvcc.LeaseID]recordedLease{}, unreadIDs: map[mvcc.LeaseID]unreadLease{},
-		snapshotListingCounts: map[mvcc.LeaseID]uint64{},
 	}
 }
 

@@ -1,20 +1,26 @@
 package backup
 
 import (
+	"slices"
+
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot"
 )
 
+// snapshotLeases has the leases of a snapshot, and leaseTable.listingCount after its download.
+type snapshotLeases struct {
+	ids          []mvcc.LeaseID
+	listingCount uint64
+}
+
 // addSnapshotLeases takes the leases of a downloaded snapshot. One that ends before the next listing may be known only from there.
 func (s *session) addSnapshotLeases(ids []mvcc.LeaseID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, id := range ids {
-		if !s.isLeaseTrackedLocked(id) {
-			s.leases.snapshotListingCounts[id] = s.leases.listingCount
-		}
-	}
+	// The clone releases the memory of the tracked leases.
+	ids = slices.Clone(slices.DeleteFunc(ids, s.isLeaseTrackedLocked))
+	s.leases.uncheckedSnapshots = append(s.leases.uncheckedSnapshots, snapshotLeases{ids: ids, listingCount: s.leases.listingCount})
 }
 
 // isLeaseTrackedLocked reports whether a listing or a Put has shown the lease id since its last RemoveLease.
@@ -25,15 +31,13 @@ func (s *session) isLeaseTrackedLocked(id mvcc.LeaseID) bool {
 
 // removeSnapshotLeasesLocked removes the leases that a listing after their snapshot lacks. It requires the deletions of their keys.
 func (s *session) removeSnapshotLeasesLocked() error {
-	for id, listingCount := range s.leases.snapshotListingCounts {
-		if listingCount == s.leases.listingCount {
-			continue
-		}
-		if delete(s.leases.snapshotListingCounts, id); !s.isLeaseTrackedLocked(id) {
+	for t := &s.leases; len(t.uncheckedSnapshots) > 0 && t.uncheckedSnapshots[0].listingCount < t.listingCount; {
+		for _, id := range slices.DeleteFunc(t.uncheckedSnapshots[0].ids, s.isLeaseTrackedLocked) {
 			if err := s.removeLeaseLocked(id); err != nil {
 				return err
 			}
 		}
+		t.uncheckedSnapshots = slices.Delete(t.uncheckedSnapshots, 0, 1)
 	}
 	return nil
 }
