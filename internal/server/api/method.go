@@ -58,6 +58,9 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 			stack.GrowTo8KiB()
 		}
 		if err := s.refuseDuringDispute(fullName, stream); err != nil {
+			if fullName == pb.Watch_Watch_FullMethodName {
+				waitForWatchRequest(stream)
+			}
 			return err
 		}
 		requiresLeader := requestsLeader(stream) && !isAuthenticationOfClientV3(fullName, stream)

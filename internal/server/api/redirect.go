@@ -178,7 +178,11 @@ func (s *Server) redirectCall(fullName string, stream Stream) (Stream, error) {
 	case fullName == pb.KV_RangeStream_FullMethodName:
 		return redirectingStream{Stream: stream, waitForMember: func() error { return s.redirectList(stream) }}, nil
 	case fullName == pb.Watch_Watch_FullMethodName && hasToken(stream):
-		return stream, refuseStream(stream, s.redirectUnless(stream, s.Node.WaitLinearizable))
+		err := s.redirectUnless(stream, s.Node.WaitLinearizable)
+		if err != nil {
+			waitForWatchRequest(stream)
+		}
+		return stream, refuseStream(stream, err)
 	case isRenewal && s.isCutOff():
 		return stream, s.redirectNewRenewals(stream)
 	}
@@ -190,6 +194,13 @@ func (s *Server) redirectCompositeCall(stream Stream) error {
 		return s.redirectUnless(stream, s.Node.WaitLinearizable)
 	}
 	return nil
+}
+
+// waitForWatchRequest precedes every refusal of a new watch stream, which gRPC may have repeated.
+func waitForWatchRequest(stream Stream) {
+	if isClientV3(stream) {
+		stream.(*rpc.Stream).WaitForWatchRequest()
+	}
 }
 
 // refuseStream returns err. Unless that is nil, it first resets the stream, which gRPC then repeats once, on its next connection and without a login.

@@ -135,6 +135,9 @@ func (s *Server) admitStream(stream Stream, class methodClass, requiresLeader bo
 	default:
 		return nil
 	}
+	if class == watchClass {
+		waitForWatchRequest(stream)
+	}
 	if class == watchClass && requiresLeader && s.stall.recordRefusal(s.stall.identifyWatch(stream), time.Now(), maxRefusalGap) >= leaderlessTimeoutCount*s.ElectionTimeout {
 		return rpctypes.ErrGRPCNoLeader
 	}

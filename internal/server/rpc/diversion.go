@@ -16,7 +16,7 @@ import (
 const (
 	// minDrainedConnectionAge limits the handshakes that the watches of a client without another endpoint cause.
 	minDrainedConnectionAge = 400 * time.Millisecond
-	// watchRequestTimeout limits the wait of a diverted watch for its first request. The stream of a client without a watch has none.
+	// watchRequestTimeout limits the wait of a refused watch for its first request. The stream of a client without a watch has none.
 	watchRequestTimeout = time.Second
 	// clientv3 opens a renewal stream every 500 ms, so reconnectionDelay lasts until it has tried five members and then the other cluster.
 	reconnectionDelay = 3 * time.Second
@@ -104,12 +104,9 @@ func (m *servedMethod) isDivertedByHandler() bool {
 	return m.GetDiversionError != nil && m.Kind != Unary && !m.isRenewal
 }
 
-// divertWatch precedes the handler, which answers s if the result is nil.
-func (s *Stream) divertWatch() (refusal error) {
-	if !s.method.isDivertedByHandler() || s.method.GetDiversionError(s) == nil {
-		return nil
-	}
-	// If a repeated stream ends before gRPC has written its request again, clientv3 gets io.EOF and ends its watches.
+// WaitForWatchRequest returns once HasInput, or after watchRequestTimeout. It precedes the refusal of a new watch stream:
+// if a repeated stream ends before gRPC has written its request again, clientv3 gets io.EOF and ends its watches.
+func (s *Stream) WaitForWatchRequest() {
 	ctx, cancel := context.WithTimeout(s.Context(), watchRequestTimeout)
 	defer cancel()
 	isReadable := wait.NewSignal()
@@ -118,6 +115,14 @@ func (s *Stream) divertWatch() (refusal error) {
 	case <-isReadable:
 	case <-ctx.Done():
 	}
+}
+
+// divertWatch precedes the handler, which answers s if the result is nil.
+func (s *Stream) divertWatch() (refusal error) {
+	if !s.method.isDivertedByHandler() || s.method.GetDiversionError(s) == nil {
+		return nil
+	}
+	s.WaitForWatchRequest()
 	t := s.connection.transport.Load()
 	if refusal = s.method.GetDiversionError(s); refusal == nil || time.Since(t.startTime) < minDrainedConnectionAge {
 		return nil
