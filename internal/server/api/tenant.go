@@ -34,7 +34,7 @@ func (s *Server) attachTenant(caller Caller, permit auth.Permit) context.Context
 }
 
 // admitRequest is authorizeRequest within the request rate of the caller's tenant.
-// Revokes are exempt because they free resources, and administration so that root can always raise its own rate.
+// Revokes and the deletion of a leased key are exempt because they free resources, and administration so that root can always raise its own rate.
 func (s *session) admitRequest(request any) (auth.Permit, error) {
 	permit, err := s.authorizeRequest(request)
 	if err != nil {
@@ -44,6 +44,9 @@ func (s *session) admitRequest(request any) (auth.Permit, error) {
 	case *pb.RangeRequest, *pb.TxnRequest, *pb.LeaseGrantRequest, *pb.LeaseTimeToLiveRequest, *pb.LeaseLeasesRequest:
 		if !s.isExemptFromRate {
 			err = s.server.Tenants.AdmitRequest(s.caller.Context(), getTenantName(s.caller, permit))
+		}
+		if err != nil && s.deletesLeasedKey(request) {
+			err = nil
 		}
 	default:
 		err = s.server.refuseUnenforceableAuth(request)
