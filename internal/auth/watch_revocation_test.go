@@ -207,3 +207,15 @@ func TestForbiddenWatchOfAProxyIsCanceledAsCompacted(t *testing.T) {
 		require.Equal(t, rpctypes.ErrGRPCInvalidAuthToken.Error(), canceled.CancelReason)
 	}
 }
+
+// The proxy shares the watch of its first client, and would drop the refusal of its resumption.
+func TestProxyWatchThatResumesAfterARevocationIsCanceledAsCompacted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	alice := c.authenticateUser(c.members[0], "alice")
+	c.revokePrefix("/a/")
+	c.requireSuccess(c.root.Put(c.ctx, "/a/key", ""))
+	canceled := c.receiveResponse(c.openRawStream(alice, &pb.WatchCreateRequest{Key: []byte("/a/key"), PrevKv: true, ProgressNotify: true, StartRevision: 1}))
+	require.True(t, canceled.Canceled && canceled.CompactRevision > 0 && len(canceled.Events) == 0, "response %v", canceled)
+	require.Equal(t, rpctypes.ErrGRPCPermissionDenied.Error(), canceled.CancelReason)
+}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -51,13 +50,13 @@ func (h *Hub) CheckRevocations() {
 }
 
 // authorizeCreate returns no refusal and no denial if the stream may watch keys. grpc-proxy resumes its watches with their
-// first credentials, and drops a refusal. If those have become invalid, the watch is therefore created, and then canceled with denial.
+// first credentials, and drops a refusal. If those have become invalid or have lost the permission, the watch is therefore created, and then canceled with denial.
 func (s *Stream) authorizeCreate(request *pb.WatchCreateRequest, keys mvcc.KeyRange) (refusal *command, denial string, err error) {
 	if s.authorizer == nil {
 		return nil, "", nil
 	}
 	denial, err = s.authorizer.AuthorizeWatch(keys)
-	if denial == "" || s.mayDropDenial(s.isProxyRequest(request)) && request.StartRevision != 0 && isCredentialDenial(denial) {
+	if denial == "" || s.mayDropDenial(s.isProxyRequest(request)) && request.StartRevision != 0 {
 		return nil, denial, err
 	}
 	return &command{kind: commandDeny, refusalReason: denial}, "", nil
@@ -129,11 +128,6 @@ func (s *Stream) needsEndOfStream() bool {
 	default:
 		return !s.reportsCancellations && slices.ContainsFunc(forbidden, func(w forbiddenWatcher) bool { return !s.mayDropDenial(w.isProxy) })
 	}
-}
-
-// isCredentialDenial reports whether denial concerns the stream's credentials, and not the permissions of its user.
-func isCredentialDenial(denial string) bool {
-	return denial != rpctypes.ErrGRPCPermissionDenied.Error()
 }
 
 // cancelNextForbidden is a step of any state outside a large revision.
