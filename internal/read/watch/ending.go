@@ -38,7 +38,7 @@ func (s *Stream) End(err error) {
 	s.wakeSender()
 }
 
-func (s *Stream) acceptsFinalProgress() bool { return s.mayBeClientV3() || s.stopsAfterRefusal }
+func (s *Stream) acceptsFinalProgress() bool { return s.resumesIdleWatches() }
 
 // failLater is fail after endingIntervalCount monitor intervals. The delay also paces Patroni, which watches again at once.
 func (s *Stream) failLater(err error) {

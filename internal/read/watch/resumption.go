@@ -16,11 +16,14 @@ const (
 	resumptionRefused    = -2
 )
 
+// resumesIdleWatches reports whether the client can be clientv3 or npm's etcd3, which resume each watch after its last response.
+func (s *Stream) resumesIdleWatches() bool { return s.mayBeClientV3() || s.stopsAfterRefusal }
+
 // skipUnchangedHistory returns the first revision that a watch of keys from startRevision needs. That is startRevision, unless it
 // is compacted and keys have provably not changed since. clientv3 resumes an idle watch there after any broken
 // stream. Its Barrier takes the compaction error for a release, and its naming package stops updating.
 func (s *Stream) skipUnchangedHistory(keys mvcc.KeyRange, startRevision mvcc.Revision) (firstRevision mvcc.Revision, err error) {
-	if _, compacted := s.hub.options.Store.GetRevisions(); !s.mayBeClientV3() || startRevision == 0 || startRevision >= compacted {
+	if _, compacted := s.hub.options.Store.GetRevisions(); !s.resumesIdleWatches() || startRevision == 0 || startRevision >= compacted {
 		return startRevision, nil
 	}
 	if firstRevision = startRevision; keys.IsSingleKey() {
@@ -60,7 +63,7 @@ func (s *Stream) skipUnchangedVersion(key []byte, startRevision mvcc.Revision) (
 // resumeOrCancelCompacted applies skipUnchangedHistory to w, whose cursor at nextRevision a compaction or a snapshot has passed.
 // The whole stream waits for that read, so the count of goroutines does not depend on the count of watchers.
 func (s *Stream) resumeOrCancelCompacted(w *watcher, nextRevision mvcc.Revision) (waitReason, error) {
-	if !s.mayBeClientV3() || w.hasForeignRevision || w.startRevision < s.getGapEnd(w) {
+	if !s.resumesIdleWatches() || w.hasForeignRevision || w.startRevision < s.getGapEnd(w) {
 		return s.cancelCompacted(w)
 	}
 	switch skippedCount := w.skippedRevisionCount.Load(); skippedCount {

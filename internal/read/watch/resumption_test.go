@@ -141,3 +141,22 @@ func TestWatchDoesNotResumeAcrossARecovery(t *testing.T) {
 		})
 	}
 }
+
+// After a compaction error, a candidate of npm's etcd3 waits indefinitely in Watcher.cancel, and blocks its election.
+func TestCompactedWatchOfNodeResumesOnlyIfItsKeyIsUnchanged(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Options{})
+	f.Put("unchanged", "old")
+	startRevision := f.Put("changed", "old")
+	f.CompactPhysically(f.Put("filler", ""))
+	for key, isCompacted := range map[string]bool{"unchanged": false, "changed": true} {
+		s := f.openStreamWithUserAgent(nodeUserAgent)
+		s.createWatch(&pb.WatchCreateRequest{Key: []byte(key), StartRevision: int64(startRevision)})
+		revision := f.Put(key, "new")
+		response := s.requireResponse()
+		require.Equal(t, isCompacted, response.CompactRevision != 0, "key %s", key)
+		if !isCompacted {
+			require.EqualValues(t, revision, response.Events[0].Kv.ModRevision)
+		}
+	}
+}
