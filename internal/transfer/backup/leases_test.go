@@ -29,3 +29,20 @@ func TestReadOfALeaseCoversOnlyEarlierKeys(t *testing.T) {
 	table.markRead(1, 9)
 	require.Zero(t, table.getUnreadRevision())
 }
+
+func TestOnlyAnUpdateOfALeasesLastPutNeedsNoRead(t *testing.T) {
+	t.Parallel()
+	last := changes.Change{Kind: changes.Put, Key: []byte("key"), Revision: 5, CreateRevision: 2, Version: 3, Lease: 1}
+	needsRead := func(key string, createRevision mvcc.Revision, version int64) bool {
+		table := newLeaseTable(segmentRecord{})
+		table.recorded[last.Lease] = recordedLease{}
+		table.addKey(last)
+		table.markRead(last.Lease, last.Revision)
+		table.addKey(changes.Change{Kind: changes.Put, Key: []byte(key), Revision: 20, CreateRevision: createRevision, Version: version, Lease: last.Lease})
+		return table.getUnreadRevision() != 0
+	}
+	require.False(t, needsRead("key", 2, 4))
+	require.True(t, needsRead("other", 2, 4))
+	require.True(t, needsRead("key", 2, 5), "the key had another lease in between")
+	require.True(t, needsRead("key", 10, 4), "the key was deleted in between")
+}
