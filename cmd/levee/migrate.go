@@ -67,7 +67,8 @@ func newMigrateCutoverCommand() *cobra.Command {
 		}
 		result, err := runMigration(command, flags, func(options follow.Options) (follow.CutoverResult, error) {
 			cutover := follow.CutoverOptions{Options: options, FenceTimeout: *fenceTimeout, StopTimeout: *stopTimeout, AssumesUnchangedUsers: *assumesUnchangedUsers}
-			if stop := (&stopCommand{script: *stopScript, output: command.ErrOrStderr()}); stop.script != "" {
+			if stop := (&stopCommand{script: *stopScript, output: command.ErrOrStderr(), drainStarted: make(chan struct{})}); stop.script != "" {
+				cutover.ReportDrain = func() { close(stop.drainStarted) }
 				cutover.StopSource, cutover.IsStopPending = stop.runScript, stop.hasRunningDescendant
 			}
 			return follow.CutOver(command.Context(), cutover)

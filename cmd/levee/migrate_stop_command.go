@@ -18,6 +18,8 @@ const descendantExitTimeout = time.Second
 type stopCommand struct {
 	script string
 	output io.Writer
+	// drainStarted is closed by follow.CutoverOptions.ReportDrain. The script's file descriptor 4 then reaches its end.
+	drainStarted chan struct{}
 	// descendantsExited is set by runScript.
 	descendantsExited chan struct{}
 }
@@ -34,9 +36,20 @@ func (s *stopCommand) runScript(ctx context.Context) error {
 		_, _ = io.Copy(io.Discard, reader) // Only the end of the pipe matters.
 		_ = reader.Close()
 	}()
+	drainReader, drainWriter, err := os.Pipe()
+	if err != nil {
+		return fmt.Errorf("--stop-source-command: %w", errors.Join(err, writer.Close()))
+	}
+	go func() {
+		select {
+		case <-s.drainStarted:
+		case <-ctx.Done():
+		}
+		_ = drainWriter.Close() // Nothing was written.
+	}()
 	shell := exec.CommandContext(ctx, "sh", "-c", s.script)
-	shell.Stdout, shell.Stderr, shell.ExtraFiles = s.output, s.output, []*os.File{writer}
-	if err := errors.Join(shell.Run(), writer.Close()); err != nil {
+	shell.Stdout, shell.Stderr, shell.ExtraFiles = s.output, s.output, []*os.File{writer, drainReader}
+	if err := errors.Join(shell.Run(), writer.Close(), drainReader.Close()); err != nil {
 		return fmt.Errorf("--stop-source-command: %w", err)
 	}
 	return nil

@@ -28,8 +28,14 @@ func (c *processCluster) getDocumentedStopCommand(t *testing.T) string {
 	require.NoError(t, err)
 	script := regexp.MustCompile("send_signal TERM\n[^`]+").Find(manual)
 	require.NotEmpty(t, script)
-	members := strings.NewReplacer("http://", "", ":", "/").Replace(strings.Join(c.endpoints, " "))
-	return fmt.Sprintf("send_signal() { %s; }\nmembers='%s'\n%s", strings.Replace(c.getKillCommand(), "KILL", "$1", 1), members, script)
+	return fmt.Sprintf("send_signal() { %s; }\n%s", strings.Replace(c.getKillCommand(), "KILL", "$1", 1), script)
+}
+
+func (m etcdMigration) restartSourceWithFlags(extraFlags ...string) {
+	etcd := m.source.processes[0]
+	etcd.kill()
+	m.source.processes[0] = startProcess(m.t, append(etcd.command.Args, extraFlags...)...)
+	m.source.members[0].WaitUntilReady()
 }
 
 // addSourceListeners restarts etcd with a further client listener at each of hosts, each with a stream that makes its drain last 5.4 s. It returns their clients.
@@ -38,10 +44,7 @@ func (m etcdMigration) addSourceListeners(hosts ...string) (clients []*clientv3.
 	for _, host := range hosts {
 		urls = append(urls, strings.Replace(urls[0], "127.0.0.1", host, 1))
 	}
-	etcd := m.source.processes[0]
-	etcd.kill()
-	m.source.processes[0] = startProcess(m.t, append(etcd.command.Args, "--listen-client-urls", strings.Join(urls, ","))...)
-	m.source.members[0].WaitUntilReady()
+	m.restartSourceWithFlags("--listen-client-urls", strings.Join(urls, ","))
 	for _, url := range urls[1:] {
 		client := newClient(m.t, clientv3.Config{Endpoints: []string{url}})
 		require.NoError(m.t, getError(pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(m.t.Context(), grpc.WaitForReady(true))))
@@ -67,6 +70,32 @@ func TestDocumentedStopAllowsAFinalCheck(t *testing.T) {
 			require.NoError(t, cutover.waitForExit())
 		})
 	}
+}
+
+func TestDocumentedStopWaitsForAnUnadvertisedSourceEndpoint(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	// The advertised listener usually drains first.
+	clients := m.addSourceListeners("127.0.0.2")
+	m.addSourceUser()
+	m.migrator = newMigrator(t, m.binary, clients[0].Endpoints(), []string{m.target.ClientURL})
+	require.NoError(t, m.startUntil("stopping the source", "cutover", "--stop-source-command", m.source.getDocumentedStopCommand(t)).waitForExit())
+}
+
+func TestDocumentedStopAllowsAFinalCheckIfAnAdvertisedClientURLReachesTheTarget(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	m.restartSourceWithFlags("--advertise-client-urls", m.target.ClientURL)
+	m.addSourceUser()
+	require.NoError(t, m.startUntil("stopping the source", "cutover", "--stop-source-command", m.source.getDocumentedStopCommand(t)).waitForExit())
+}
+
+func TestDocumentedStopAllowsAFinalCheckThroughAProxyAtTheSourceEndpoint(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	m.addSourceUser()
+	m.migrator = newMigrator(t, m.binary, []string{startTCPProxy(t.Context(), t, m.source.endpoints[0], 0)}, []string{m.target.ClientURL})
+	require.NoError(t, m.startUntil("stopping the source", "cutover", "--stop-source-command", m.source.getDocumentedStopCommand(t)).waitForExit())
 }
 
 func TestDocumentedStopAllowsAFinalCheckBesideAGatewayWatch(t *testing.T) {
@@ -167,6 +196,27 @@ func TestChangeOfUsersAfterAResetOfTheCutoversConnectionsIsNotLost(t *testing.T)
 		cutover.kill()
 	}
 	require.FailNow(t, "the cutover's listener never drained first")
+}
+
+// A draining etcd runs the calls that have begun. The cutover notices the change only if a check falls between it and SIGKILL.
+func TestChangeOfUsersThatBeganBeforeTheDrainIsNotLost(t *testing.T) {
+	t.Parallel()
+	requireEtcd(t)
+	expectedfailure.RunIntermittent(t, "the target has a user whose deletion etcd has acknowledged", func(t *testing.T) {
+		m := startEtcdMigration(t)
+		m.addSourceUser()
+		connection := m.sourceClient.ActiveConnection()
+		call, err := connection.NewStream(t.Context(), &grpc.StreamDesc{}, pb.Auth_UserDelete_FullMethodName, grpc.WaitForReady(true))
+		require.NoError(t, err)
+		cutover := m.startUntil("stopping the source", "cutover", "--stop-source-command", m.getSignalCommand("TERM"))
+		require.True(t, connection.WaitForStateChange(t.Context(), connectivity.Ready))
+		// The cutover reports no single check, and makes one every 125 ms.
+		time.Sleep(300 * time.Millisecond)
+		require.NoError(t, call.SendMsg(&pb.AuthUserDeleteRequest{Name: "user"}))
+		require.NoError(t, call.RecvMsg(&pb.AuthUserDeleteResponse{}))
+		m.source.processes[0].kill()
+		require.False(t, cutover.waitForLine("promoting the target"), "the target has a user whose deletion etcd has acknowledged")
+	})
 }
 
 func (m etcdMigration) advertisePeerURL(url string) {

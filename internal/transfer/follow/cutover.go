@@ -35,6 +35,8 @@ type CutoverOptions struct {
 	StopSource func(context.Context) error
 	// IsStopPending reports whether a process that StopSource has started still runs. It may be nil.
 	IsStopPending func() bool
+	// ReportDrain is called once for each call of StopSource, and concurrently with it, when that may start the delay before its SIGKILL. It may be nil.
+	ReportDrain func()
 	// StopTimeout limits the time from the return of StopSource until every member of etcd has stopped.
 	StopTimeout time.Duration
 	// AssumesUnchangedUsers means that the operator changes no user or role of etcd during the cutover, so that its stop needs no final check of them.

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/connectivity"
+
+	"levee.example/levee/internal/base/wait"
 )
 
 // This file decides whether a check of etcd's users and roles is final. It is if it began while no endpoint of the cutover accepted calls,
@@ -20,8 +23,10 @@ const (
 	initialAuthRevision = 1
 	// maxFinalCheckAge is above the 1 s in which etcd closes its peer listener, and below the drain of a client listener, which exceeds 5 s.
 	maxFinalCheckAge = 3 * time.Second
+	// drainPollInterval separates the tests of waitUntilDraining.
+	drainPollInterval = 100 * time.Millisecond
 	// finalCheckStopAdvice describes the script in docs/migration.md.
-	finalCheckStopAdvice = "sends SIGTERM to all members at once, waits until each refuses connections at its advertised client URLs, and sends SIGKILL a second later"
+	finalCheckStopAdvice = "sends SIGTERM to all members at once, waits for the end of file descriptor 4 (`cat <&4`), and sends SIGKILL a second later"
 )
 
 var errNoFinalCheck = errors.New("the source has stopped without a final check of its users and roles; if they may have changed, start the source again and repeat the cutover, " +
@@ -30,6 +35,39 @@ var errNoFinalCheck = errors.New("the source has stopped without a final check o
 
 func (o CutoverOptions) needsFinalCheck(auth *pb.AuthStatusResponse) bool {
 	return !o.AssumesUnchangedUsers && auth.AuthRevision > initialAuthRevision
+}
+
+// listAcceptingEndpoints returns the endpoints at which the source may accept a new call of the cutover.
+func (m *memberMonitor) listAcceptingEndpoints() (endpoints []string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index, client := range m.source.clients {
+		if !m.endpoints[index].isOtherCluster && client.ActiveConnection().GetState() == connectivity.Ready {
+			endpoints = append(endpoints, m.source.Endpoints[index])
+		}
+	}
+	return endpoints
+}
+
+// waitUntilDraining returns once a longer wait of the stop command cannot make a check final, or ctx has ended. No proof depends on it.
+// etcd closes a port before it drains the streams of its JSON gateway, and resets the gRPC connections afterwards, so a closed port ends the wait too.
+func (m *memberMonitor) waitUntilDraining(ctx context.Context) {
+	isListening := func(endpoint string) bool {
+		socket, err := dialEndpoint(ctx, endpoint)
+		if err == nil {
+			_ = socket.Close() // Nothing was written.
+		}
+		return err == nil
+	}
+	for wait.SleepFor(ctx, drainPollInterval) == nil {
+		// The connection to a gRPC proxy outlasts etcd, and its watch does not.
+		m.mutex.Lock()
+		hasOpenWatch := slices.ContainsFunc(m.endpoints, func(state endpointState) bool { return state.isOpen })
+		m.mutex.Unlock()
+		if !hasOpenWatch || !slices.ContainsFunc(m.listAcceptingEndpoints(), isListening) {
+			return
+		}
+	}
 }
 
 // isLastCheckFinal requires that the goroutines which add to checks have returned.

@@ -14,9 +14,11 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
 )
 
 // memberMonitor proves that the members of an etcd cluster have stopped. It keeps a watch open on each endpoint, because a stopping
@@ -50,6 +52,8 @@ type endpointState struct {
 	isOpen, isRefusing bool
 	// hasClosedStreams means that the member has closed the last watch after hasStopBegun, or is a learner, which serves none.
 	hasClosedStreams bool
+	// isOtherCluster means that the last attempt has reached another cluster, as an advertised localhost can reach the target.
+	isOtherCluster bool
 }
 
 // startMemberMonitor returns once each of members has answered at an endpoint of s. After a success, the caller must call stopMonitoring.
@@ -144,13 +148,13 @@ func (m *memberMonitor) monitorEndpoint(ctx context.Context, index int, client *
 			return
 		}
 		var hasClosedStreams bool
+		_, isOtherCluster := errors.AsType[*otherClusterError](err)
 		m.updateEndpoint(index, func(state *endpointState) {
 			hasClosedStreams = state.hasClosedStreams || state.isOpen && m.hasStopBegun.Load() && isClosedByPeer(err)
-			state.isOpen, state.hasClosedStreams = false, hasClosedStreams
+			state.isOpen, state.hasClosedStreams, state.isOtherCluster = false, hasClosedStreams, isOtherCluster
 		})
 		select {
 		case <-m.stopRequested:
-			_, isOtherCluster := errors.AsType[*otherClusterError](err)
 			isRefusing := isOtherCluster || isRefusingConnections(ctx, client.Endpoints()[0], hasClosedStreams, refusalTimeout)
 			m.updateEndpoint(index, func(state *endpointState) { state.isRefusing = isRefusing })
 			_ = wait.SleepFor(ctx, retryInterval) // The loop's condition checks ctx.
@@ -165,6 +169,12 @@ func (m *memberMonitor) monitorEndpoint(ctx context.Context, index int, client *
 
 // holdWatch returns once the stream has ended. A watch that the member cancels leaves its stream open.
 func (m *memberMonitor) holdWatch(ctx context.Context, index int, member *grpc.ClientConn) error {
+	m.mutex.Lock()
+	if m.endpoints[index].memberID == 0 {
+		// Without it, the target would refuse the watch instead of sending its cluster ID.
+		ctx = metadata.AppendToOutgoingContext(ctx, changes.MetadataKey, sourceRole)
+	}
+	m.mutex.Unlock()
 	stream, err := startWatch(ctx, member, 0)
 	for err == nil {
 		var response *pb.WatchResponse

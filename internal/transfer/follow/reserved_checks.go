@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +26,7 @@ const (
 // reservedChecks reads the auth revision of an etcd that accepts no new call. After SIGTERM, etcd still answers the calls that
 // have begun, so each of these has sent its headers and withholds its request.
 type reservedChecks struct {
+	monitor *memberMonitor
 	clients []*clientv3.Client
 	// calls has the indexes of clients. An endpoint that did not answer has none.
 	calls       [][]grpc.ClientStream
@@ -35,7 +35,7 @@ type reservedChecks struct {
 
 // reserveChecks opens calls at each endpoint that has an open watch. The caller must call cancelCalls.
 func (m *memberMonitor) reserveChecks(ctx context.Context) *reservedChecks {
-	r := &reservedChecks{clients: m.source.clients, calls: make([][]grpc.ClientStream, len(m.source.clients))}
+	r := &reservedChecks{monitor: m, clients: m.source.clients, calls: make([][]grpc.ClientStream, len(m.source.clients))}
 	ctx, r.cancelCalls = context.WithCancel(ctx)
 	var openers sync.WaitGroup
 	defer openers.Wait()
@@ -75,9 +75,7 @@ func (r *reservedChecks) checkDrainingEndpoint(ctx context.Context, index int, e
 	}
 	for _, call := range r.calls[index] {
 		startTime, actual := time.Now(), &pb.AuthStatusResponse{}
-		isInDrain := !slices.ContainsFunc(r.clients, func(client *clientv3.Client) bool {
-			return client.ActiveConnection().GetState() == connectivity.Ready
-		})
+		isInDrain := len(r.monitor.listAcceptingEndpoints()) == 0
 		_ = call.SendMsg(&pb.AuthStatusRequest{}) // RecvMsg reports a failed call.
 		if err := call.RecvMsg(actual); err == nil {
 			if err = compareAuthStatuses(actual, expected); err != nil {

@@ -97,6 +97,14 @@ func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expe
 			checker.Go(func() { reserved.checkDrainingEndpoint(ctx, index, expected.auth, checks) })
 		}
 	}
+	if options.ReportDrain != nil {
+		checker.Go(func() {
+			if monitor != nil {
+				monitor.waitUntilDraining(ctx)
+			}
+			options.ReportDrain()
+		})
+	}
 	err := options.StopSource(ctx)
 	if monitor == nil {
 		return cmp.Or(context.Cause(ctx), err)
