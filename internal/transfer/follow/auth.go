@@ -90,6 +90,9 @@ func (c *copier) copyAuthBefore(ctx context.Context, revision mvcc.Revision) (er
 	defer timer.Stop()
 	check := c.backgroundAuthChecks.findCheck(revision)
 	if check == nil {
+		if err := c.copyWaitingListing(ctx); err != nil {
+			return err
+		}
 		if check, err = c.source.readAuthCheck(ctx, revision); err != nil {
 			return err
 		}
@@ -99,6 +102,9 @@ func (c *copier) copyAuthBefore(ctx context.Context, revision mvcc.Revision) (er
 		return nil
 	}
 	if actual, err := c.target.readAuthStatus(ctx); err != nil || compareAuthStatuses(check.status, actual) == nil {
+		return err
+	}
+	if err := c.copyWaitingListing(ctx); err != nil {
 		return err
 	}
 	return c.copyAuthIfChanged(ctx)

@@ -40,6 +40,22 @@ func TestPromotionKeepsALeaseThatALaterSessionHasListed(t *testing.T) {
 	}
 }
 
+// deleteKeysUntilListed returns once a paused follower has a listing of leases that has ended after the call.
+func (p *clusterPair) deleteKeysUntilListed() {
+	// The second listing starts after the follower has the result of the first.
+	countListings := func() float64 {
+		families, err := exposition.FetchFamilies(p.t.Context(), http.DefaultClient, p.source.ClientURL)
+		require.NoError(p.t, err)
+		return families.SumSeries("grpc_server_handled_total", "LeaseLeases")
+	}
+	expectedCount := countListings() + 2
+	require.Eventually(p.t, func() bool {
+		putKey(p.t, p.sourceClient, "deleted")
+		require.NoError(p.t, getError(p.sourceClient.Delete(p.t.Context(), "deleted")))
+		return countListings() >= expectedCount
+	}, time.Minute, 100*time.Millisecond)
+}
+
 func TestPromotionKeepsALeaseThatOutlivedItsSpooledDeletion(t *testing.T) {
 	t.Parallel()
 	p := startClusterPair(t)
@@ -48,18 +64,7 @@ func TestPromotionKeepsALeaseThatOutlivedItsSpooledDeletion(t *testing.T) {
 	deletion, err := p.sourceClient.Delete(t.Context(), "unlocked")
 	require.NoError(t, err)
 	require.NoError(t, getError(p.sourceClient.Revoke(t.Context(), revokedID)))
-	// The second listing starts after the follower has the result of the first.
-	countListings := func() float64 {
-		families, err := exposition.FetchFamilies(t.Context(), http.DefaultClient, p.source.ClientURL)
-		require.NoError(t, err)
-		return families.SumSeries("grpc_server_handled_total", "LeaseLeases")
-	}
-	expectedCount := countListings() + 2
-	require.Eventually(t, func() bool {
-		putKey(t, p.sourceClient, "deleted")
-		require.NoError(t, getError(p.sourceClient.Delete(t.Context(), "deleted")))
-		return countListings() >= expectedCount
-	}, time.Minute, 100*time.Millisecond)
+	p.deleteKeysUntilListed()
 	require.NoError(t, getError(p.sourceClient.Revoke(t.Context(), laterRevokedID)))
 	revision := p.stopSourceAfterSpooling()
 	resume()
@@ -72,4 +77,31 @@ func TestPromotionKeepsALeaseThatOutlivedItsSpooledDeletion(t *testing.T) {
 	require.EqualValues(t, 600, p.readTargetTTL(unlockedID))
 	require.Zero(t, p.readTargetTTL(revokedID))
 	require.Zero(t, p.readTargetTTL(laterRevokedID))
+}
+
+func TestPromotionKeepsALeaseWhoseListingFollowsAnUncopiedChangeOfUsers(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	unlockedID, revokedID, laterRevokedID := p.grantLeaseWithKeys(600, "unlocked"), p.grantLeaseWithKeys(600, "lock"), p.grantLeaseWithKeys(600, "later")
+	resume := p.startPausedFollower()
+	require.NoError(t, getError(p.sourceClient.Delete(t.Context(), "unlocked")))
+	require.NoError(t, getError(p.sourceClient.Revoke(t.Context(), revokedID)))
+	revision := putKey(t, p.sourceClient, "copied")
+	// The second check starts after the follower has the result of the first.
+	for range 3 {
+		p.putAndWaitForCounter("checked", "grpc_server_handled_total", "AuthStatus")
+	}
+	// The target gets no later revision without the source.
+	require.NoError(t, getError(p.sourceClient.RoleAdd(t.Context(), "role")))
+	require.NoError(t, getError(p.sourceClient.Revoke(t.Context(), laterRevokedID)))
+	// The first listing may have started before the change.
+	p.deleteKeysUntilListed()
+	p.deleteKeysUntilListed()
+	p.stopSourceAfterSpooling()
+	resume()
+	p.waitForTargetStatus(func(status changes.Status) bool { return int64(status.ConfirmedLeaseRevision) >= revision })
+	p.promoteTarget()
+	require.EqualValues(t, 600, p.readTargetTTL(unlockedID))
+	require.Zero(t, p.readTargetTTL(revokedID))
+	require.EqualValues(t, 600, p.readTargetTTL(laterRevokedID))
 }

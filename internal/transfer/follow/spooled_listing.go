@@ -103,7 +103,19 @@ func (s *spooledLeases) takeListing(maxRevision mvcc.Revision) (listing *leaseLi
 
 // copySpooledListing confirms the leases without the source. The batcher must have all events up to completeRevision, and no later one.
 func (c *copier) copySpooledListing(ctx context.Context, completeRevision mvcc.Revision) error {
-	listing := c.leases.spooled.takeListing(completeRevision)
+	return c.copyListing(ctx, c.leases.spooled.takeListing(completeRevision))
+}
+
+// copyWaitingListing precedes a wait for the source, after whose loss the copier would never reach the listing's revision. No revision may be open.
+func (c *copier) copyWaitingListing(ctx context.Context) error {
+	if err := c.copyListing(ctx, c.leases.spooled.getListing()); err != nil {
+		return err
+	}
+	return c.batcher.Flush(ctx)
+}
+
+// copyListing ignores nil. A listing from after lastRevision also removes the keyless leases that the source has ended in between.
+func (c *copier) copyListing(ctx context.Context, listing *leaseListing) error {
 	if listing == nil || listing.revision < c.lastRevision {
 		return nil
 	}
