@@ -156,13 +156,18 @@ func replaySegments(ctx context.Context, options ExtractOptions, archive *catalo
 	basePath, leaseIndexes := filepath.Join(directory, "snapshot"), map[mvcc.LeaseID]segmentIndex{}
 	var playErr error
 	var player *player
+	var snapshotTTLs provisionalTTLs
 	replay := snapshot.ReplayOptions{
 		BackupPath: basePath, BackupRevision: base.Revision, OutputPath: outputPath, HighestRevision: highest,
 		IndexBytes: options.IndexBytes, ValueStoreBytes: options.ValueStoreBytes, ReportProgress: options.ReportProgress,
-		VisitLease: func(id mvcc.LeaseID) { leaseIndexes[id] = 0 },
+		VisitLease: func(id mvcc.LeaseID, ttlSeconds int64) {
+			leaseIndexes[id] = 0
+			snapshotTTLs.addAppliedChange(changes.Change{Kind: changes.SetLease, Lease: id, TTLSeconds: ttlSeconds}, 0)
+		},
 		ReadChanges: func(ctx context.Context, apply func(changes.Change) error) (revision mvcc.Revision, _ error) {
 			player = newPlayer(options, archive, base, directory)
 			player.leaseIndexes, leaseIndexes = leaseIndexes, player.leaseIndexes
+			player.provisionalTTLs, snapshotTTLs = snapshotTTLs, provisionalTTLs{}
 			if playErr = os.RemoveAll(basePath); playErr == nil {
 				revision, playErr = player.playSegments(ctx, apply)
 			}

@@ -44,8 +44,9 @@ type player struct {
 	// leaseIndexes maps each existing lease to the segment of its last SetLease, or to zero if it is from the snapshot.
 	leaseIndexes map[mvcc.LeaseID]segmentIndex
 	// lateLeaseIDs has the leases of the applied keys whose SetLease may follow the segment previous.
-	lateLeaseIDs   map[mvcc.LeaseID]struct{}
-	skippedRevokes skippedRevokes
+	lateLeaseIDs    map[mvcc.LeaseID]struct{}
+	skippedRevokes  skippedRevokes
+	provisionalTTLs provisionalTTLs
 	// isFromRelease040 describes the last segment with time marks that playSegment has passed.
 	isFromRelease040 bool
 }
@@ -80,8 +81,15 @@ func (p *player) readHighestRevision(ctx context.Context) (mvcc.Revision, error)
 // playSegments passes the changes up to the Point to apply, and returns its revision.
 func (p *player) playSegments(ctx context.Context, apply func(changes.Change) error) (mvcc.Revision, error) {
 	lastIndex := p.archive.getLastIndex()
+	var currentIndex segmentIndex
+	applyAndTrack := func(change changes.Change) error {
+		// playLateLeases advances p.previous before it applies a change.
+		p.provisionalTTLs.addAppliedChange(change, max(currentIndex, p.previous.Index))
+		return apply(change)
+	}
 	for index := p.base.firstIndex; index <= lastIndex && p.revision < p.target; index++ {
-		if err := readSegment(ctx, p.Store, p.directory, index, func(s *segment) error { return p.playSegment(s, apply) }); err != nil {
+		currentIndex = index
+		if err := readSegment(ctx, p.Store, p.directory, index, func(s *segment) error { return p.playSegment(s, applyAndTrack) }); err != nil {
 			return 0, p.addLastRevision(err)
 		}
 		if p.ReportProgress != nil {
@@ -94,7 +102,10 @@ func (p *player) playSegments(ctx context.Context, apply func(changes.Change) er
 	case p.target == noTarget && p.Point.Time.After(completeTime):
 		return 0, fmt.Errorf("%w: it is complete only until %s; without --time, you get its last state", ErrNotArchived, FormatTime(completeTime))
 	}
-	return p.revision, p.playLateLeases(ctx, apply)
+	if err := p.playLateLeases(ctx, applyAndTrack); err != nil || p.target == noTarget {
+		return p.revision, err
+	}
+	return p.revision, p.playFinalTTLs(ctx, max(currentIndex, p.base.firstIndex+1), apply)
 }
 
 func (p *player) addLastRevision(err error) error {
@@ -107,6 +118,7 @@ func (p *player) addLastRevision(err error) error {
 var errChainEnded = fmt.Errorf("%w: `levee backup` has missed revisions", ErrNotArchived)
 
 func (p *player) playSegment(s *segment, apply func(changes.Change) error) error {
+	p.provisionalTTLs.addSegment(s)
 	isAfterTime := !p.Point.Time.IsZero() && s.EndTime.After(p.Point.Time)
 	if !p.Point.Time.IsZero() && p.target == noTarget {
 		if err := p.readTimeMarks(s, isAfterTime); err != nil {

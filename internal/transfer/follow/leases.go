@@ -203,8 +203,11 @@ func (l *leaseCopier) copySpooledTTLs(ctx context.Context) error {
 
 // mayBeProvisional reports whether a TTL from the source can be the provisionalTTLSeconds of a standby. Its reader must keep reading it.
 func (s *source) mayBeProvisional(ttlSeconds int64) bool {
-	return s.wasFollowing.Load() && ttlSeconds == provisionalTTLSeconds
+	return s.wasFollowing.Load() && IsProvisionalTTL(ttlSeconds)
 }
+
+// IsProvisionalTTL reports whether ttlSeconds is what a standby has until it has copied a lease's TTL. A lease can also be granted with it.
+func IsProvisionalTTL(ttlSeconds int64) bool { return ttlSeconds == provisionalTTLSeconds }
 
 // selectRecheckedLeases returns the next recheckedLeaseCount of ids, in a cycle.
 func (l *leaseCopier) selectRecheckedLeases(ids []mvcc.LeaseID) (selected []mvcc.LeaseID) {

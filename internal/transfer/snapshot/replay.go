@@ -33,7 +33,7 @@ type ReplayOptions struct {
 	// The directory of OutputPath also holds temporary files, which the caller deletes.
 	OutputPath string
 	// VisitLease receives each lease of the backup, before ReadChanges is called.
-	VisitLease func(mvcc.LeaseID)
+	VisitLease func(id mvcc.LeaseID, ttlSeconds int64)
 	// ReadChanges passes the changes after BackupRevision to apply, and returns the revision that they lead to.
 	ReadChanges func(ctx context.Context, apply func(changes.Change) error) (mvcc.Revision, error)
 	// AddSkippedRevokes follows the last ReadChanges. It adds the leases that a change may have set although the backup has their revoke.
@@ -105,7 +105,7 @@ func (r *restorer) importChanges(ctx context.Context, options ReplayOptions, c *
 	c.firstLogIndex, c.leaseOwners = r.log.GetLastIndex()+1, map[mvcc.LeaseID]string{}
 	var err error
 	c.authState, err = auth.LoadState(r.store)
-	leasesErr := lease.VisitRecords(r.store, func(record lease.Record) { options.VisitLease(record.ID) })
+	leasesErr := lease.VisitRecords(r.store, func(record lease.Record) { options.VisitLease(record.ID, record.TTLSeconds) })
 	if err := errors.Join(err, leasesErr, c.tenants.LoadTenants(r.store), c.possibleRevokes.addQueuedRevokes(r.store)); err != nil {
 		return err
 	}
