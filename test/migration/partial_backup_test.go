@@ -57,6 +57,7 @@ func TestBackupOfAPartialLoadIsRefused(t *testing.T) {
 		outputPath := filepath.Join(t.TempDir(), "output.db")
 		require.NoError(t, snapshot.Replay(t.Context(), snapshot.ReplayOptions{
 			BackupPath: partialPath, BackupRevision: 2, OutputPath: outputPath, HighestRevision: 3, IndexBytes: 16 << 20, ValueStoreBytes: 16 << 20,
+			AddSkippedRevokes:      func(snapshot.PossibleRevokes) {},
 			RemoveDisprovedRevokes: func(context.Context, snapshot.PossibleRevokes) error { return nil },
 			ReadChanges: func(_ context.Context, apply func(changes.Change) error) (mvcc.Revision, error) {
 				if revision == 2 {
