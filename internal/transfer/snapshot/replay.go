@@ -36,7 +36,7 @@ type ReplayOptions struct {
 	VisitLease func(id mvcc.LeaseID, ttlSeconds int64)
 	// ReadChanges passes the changes after BackupRevision to apply, and returns the revision that they lead to.
 	ReadChanges func(ctx context.Context, apply func(changes.Change) error) (mvcc.Revision, error)
-	// AddSkippedRevokes follows the last ReadChanges. It adds the leases that a change may have set although the backup has their revoke.
+	// AddSkippedRevokes, unless it is nil, follows the last ReadChanges. It adds the leases that a change may have set although the backup has their revoke.
 	AddSkippedRevokes func(PossibleRevokes)
 	// RemoveDisprovedRevokes follows AddSkippedRevokes. It deletes each lease that has existed after its revision. The output lacks the others.
 	RemoveDisprovedRevokes func(context.Context, PossibleRevokes) error

@@ -93,7 +93,9 @@ func (c *changeImporter) completePossibleRevokes(ctx context.Context, i *importe
 	if err := i.commitRevision(ctx); err != nil {
 		return err
 	}
-	options.AddSkippedRevokes(i.possibleRevokes)
+	if options.AddSkippedRevokes != nil {
+		options.AddSkippedRevokes(i.possibleRevokes)
+	}
 	if err := i.possibleRevokes.removeLeasesWithKeys(i.writer); err != nil {
 		return err
 	}
