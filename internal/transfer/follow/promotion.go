@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -28,7 +29,9 @@ func ForcePromotion(ctx context.Context, cluster Cluster, output io.Writer) (las
 	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
 	if err == nil && previous.Phase == changes.Promoted {
-		err = target.checkPromotedUnfenced(ctx)
+		if err = target.checkPromotedUnfenced(ctx); err == nil {
+			err = checkNoStandbyListed(ctx, cluster)
+		}
 	}
 	status := previous
 	// It starts no session, so a cutover that finds a later session and no promotion may remove its fence.
@@ -57,6 +60,18 @@ func ForcePromotion(ctx context.Context, cluster Cluster, output io.Writer) (las
 		}
 	}
 	return getSourceRevision(status), nil
+}
+
+// checkNoStandbyListed requires that the first of the endpoints to answer was promoted earlier. That can be the source of the cluster to promote.
+func checkNoStandbyListed(ctx context.Context, cluster Cluster) error {
+	if len(cluster.Endpoints) == 1 {
+		return nil
+	}
+	selection := SelectCluster(ctx, cluster, servingProbeTimeout)
+	if slices.ContainsFunc(selection.clusters, func(identity clusterIdentity) bool { return identity.state == standbyCluster }) {
+		return selection.checkSingleCluster()
+	}
+	return nil
 }
 
 // checkPromotedUnfenced returns an error if a promoted cluster has become the source of a later cutover.

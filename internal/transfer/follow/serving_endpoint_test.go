@@ -31,3 +31,18 @@ func TestReaderWithTheEndpointsOfBothClustersUsesTheOneThatServes(t *testing.T) 
 	require.Empty(t, follow.FindServingEndpoint(t.Context(), p.options.Source))
 	require.Eventually(t, func() bool { return follow.FindServingEndpoint(t.Context(), bothClusters) == p.target.ClientURL }, time.Minute, 10*time.Millisecond)
 }
+
+func TestPromotionReportsNoSuccessForThePromotedSourceOfAListedStandby(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	p.followUntil("following the source")
+	p.promoteTarget()
+	chained := p.newChainedPair()
+	chained.followUntil("following the source")
+	bothClusters := follow.Cluster{Endpoints: []string{p.target.ClientURL, chained.target.ClientURL}}
+	// On a busy machine, the standby can miss the timeout of one probe.
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		require.ErrorContains(c, getError(follow.ForcePromotion(t.Context(), bothClusters, t.Output())), "a standby")
+	}, 30*time.Second, 100*time.Millisecond)
+	p.promoteTarget()
+}
