@@ -72,3 +72,14 @@ On this quiet host the fixes cost nothing in the storm: the medians are 53.7 and
 | 6 | a09086b | 51.8 | 48.1 | 129, 58 | 67 | 1,511 | 0.1 | 15443559817480577768 |
 
 The medians are 57.8 and 52.8 s. That shows no cost. It shows no gain either, because each run of 0.4.0 had more steal.
+
+## With a follower paused for ten minutes, at 715528b
+
+`storm plain --roofline=false --stopped-follower=10m`, three runs by the first method. The follower resumes as the storm begins, and the controllers use the other four members.
+Every run was valid, and had no failed write, leader change or OOM kill. Release 0.4.0 was not run with a pause.
+
+| Run | Storm, s | Write p99, ms | Watch lag p99, ms | Memory, MiB | Peak disk use, GB | Steal, cores | Seed |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 64.9 | 127 | 146 | 1,544 | 11.9 | 0.4 | 13564288834617767796 |
+| 2 | 152.6 | 196 | 224 | 1,540 | 10.4 | 10.9 | 10261854548863762215 |
+| 3 | 77.9 | 182 | 227 | 1,529 | 10.5 | 4.1 | 17190088605991155227 |

@@ -29,3 +29,11 @@ Keys also end by range deletions and revokes, which apply does not enumerate. Ea
 
 **Tests.** `TestCanceledCallDeletesNoKeyOfAMutex`, `TestCanceledCallDeletesNoKeyOfAnElection` and `TestCanceledCallDeletesNoKeyOfAnElectionThatAlreadyWaits` fail without the flags.
 `TestServiceKeysFollowTheirModel` checks the rows, their bound and the state hash, and `TestRepeatedMutexWritesNothing` that no revision is added.
+
+**What the tester of this fix found.** No member diverged, and no Txn answered differently from etcd, in about 20,000 acquisitions through upgrades, kills, power loss and snapshots. Three limits remain:
+
+- **Open.** A call that has waited since before format 5 keeps the unguarded cleanup, so it can still delete an adopted key (`TestCanceledCallFromBeforeTheUpgradeDeletesNoKeyOfAMutex`, an expected failure).
+  Its key has no row, and nothing shows whether it was adopted before the upgrade. The guarded cleanup would leave the key of every such call that times out, and block its name while the lease lives. That needs no mixing of the two APIs, so it was rejected.
+- The first cleanup waits up to 10 s for a quorum, and also deletes a key that holds the name by then. It must, because a call can acquire the name just as its caller leaves.
+  The manual had said that such a key stays, which is true only of the retries. A caller that trusted this, read its key and called `ResumeElection` became a second leader. The manual is corrected; the behaviour is that of 0.4.0.
+- The rows of deleted keys stay until later calls sweep them. After 5,000 simultaneous locks with names of 8,000 bytes, an almost empty store had 42 MB.

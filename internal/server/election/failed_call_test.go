@@ -35,7 +35,7 @@ func (c *client) runInterceptedCampaign(ctx context.Context, leaseID int64, inte
 		})
 	}
 	methods := []api.Method{{Method: txn.Method, Serve: serve}, handlers[pb.Watch_Watch_FullMethodName]}
-	return election.AcquireName(ctx, methods, &v3electionpb.CampaignRequest{Name: []byte(name), Lease: leaseID, Value: []byte("late")})
+	return election.AcquireName(ctx, methods, &v3electionpb.CampaignRequest{Name: []byte(name), Lease: leaseID, Value: []byte("late")}, !c.startsBeforeFormat5)
 }
 
 // runLateCampaign delays the Txn with txnIndex until the caller has left and repeat has returned.

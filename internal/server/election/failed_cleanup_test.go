@@ -3,6 +3,7 @@ package election_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -133,6 +134,27 @@ func TestCallWhoseMemberRestartsLeavesNoKey(t *testing.T) {
 	})
 }
 
+func TestCallWhoseMemberIsRemovedLeavesNoKey(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "the key of the failed call blocks the name", func(t *testing.T) {
+		members := membertest.StartCluster(t, 3)
+		removed := newClient(t, members[0])
+		w := &waitingLock{client: newClient(t, members[1]), members: members, holderID: removed.grantLease()}
+		require.NoError(t, <-removed.startLock(removed.ctx, w.holderID))
+		removed.startLock(removed.ctx, removed.grantLease())
+		w.waitForWatchers(1)
+		status, err := removed.Status(removed.ctx, members[0].ClientURL)
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			_, err := w.MemberRemove(w.ctx, status.Header.MemberId)
+			return err == nil || errors.Is(err, rpctypes.ErrMemberNotFound)
+		}, time.Minute, 100*time.Millisecond)
+		_ = members[0].WaitForFailure() // The removal is the failure.
+		members[1].WaitUntilReady()
+		w.waitForCleanup(2 * time.Second)
+	})
+}
+
 func TestRepeatedCleanupDeletesOnlyAKeyThatWaits(t *testing.T) {
 	t.Parallel()
 	c := newClient(t, membertest.StartCluster(t, 1)[0])
@@ -165,6 +187,19 @@ func TestCanceledCallDeletesNoKeyOfAMutex(t *testing.T) {
 		require.NoError(t, concurrency.NewMutex(c.newSession(leaseID), name).Lock(c.ctx))
 	})
 	c.requireNameIsHeld(0)
+}
+
+func TestCanceledCallFromBeforeTheUpgradeDeletesNoKeyOfAMutex(t *testing.T) {
+	t.Parallel()
+	expectedfailure.Run(t, "two clients hold the name", func(t *testing.T) {
+		c := newClient(t, membertest.StartCluster(t, 1)[0])
+		c.startsBeforeFormat5 = true
+		leaseID := c.grantLease()
+		c.runLateCampaign(leaseID, 1, func() {
+			require.NoError(t, concurrency.NewMutex(c.newSession(leaseID), name).Lock(c.ctx))
+		})
+		c.requireNameIsHeld(0)
+	})
 }
 
 func TestCanceledCallDeletesNoKeyOfAnElection(t *testing.T) {
