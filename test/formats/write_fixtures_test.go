@@ -17,6 +17,7 @@ import (
 	"go.uber.org/zap"
 
 	"levee.example/levee/internal/base/version"
+	"levee.example/levee/internal/server/election/v3lockpb"
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/tools/localcluster"
 )
@@ -43,6 +44,8 @@ func writeEveryOperation(t *testing.T, client *clientv3.Client, prefix string, l
 		clientv3.OpPut(prefix+"leased", "", clientv3.WithIgnoreValue(), clientv3.WithLease(leaseID)),
 		clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version(prefix+"\x00\xff"), "=", 1)}, []clientv3.Op{clientv3.OpPut(prefix+"\x00\xff", "second")}, nil))
 	_, err := client.Revoke(t.Context(), revokedID)
+	require.NoError(t, err)
+	_, err = v3lockpb.NewLockClient(client.ActiveConnection()).Lock(t.Context(), &v3lockpb.LockRequest{Name: []byte(prefix + "lock"), Lease: int64(leaseID)})
 	require.NoError(t, err)
 	return firstRevision
 }
