@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -66,7 +67,8 @@ type piece struct {
 	release func()
 }
 
-// piecePool recycles pieces by size class.
+// piecePool recycles pieces by size class. A released piece has no reservation, so the pools hold it by a weak.Pointer.
+// A sync.Pool alone would keep the peak of every class live through one more garbage collection.
 type piecePool [maxBufferShift + 1]sync.Pool
 
 func getBufferShift(sizeBytes int) int {
@@ -80,17 +82,31 @@ func computePieceCostBytes(sizeBytes int) int64 {
 
 func (p *piecePool) allocatePiece(sizeBytes int, reservation *budget.Reservation) *piece {
 	pool := &p[getBufferShift(sizeBytes)]
-	allocated, _ := pool.Get().(*piece)
+	allocated := takeReleasedPiece(pool)
 	if allocated == nil {
 		allocated = &piece{data: make([]byte, 1<<getBufferShift(sizeBytes)+maxPrefixBytes)}
+		reference := weak.Make(allocated)
 		allocated.release = func() {
 			allocated.detachStream()
 			allocated.releaseEvents()
-			pool.Put(allocated)
+			pool.Put(&reference)
 		}
 	}
 	allocated.data, allocated.reservation, allocated.messageBytes = allocated.data[:sizeBytes], reservation, 0
 	return allocated
+}
+
+// takeReleasedPiece returns nil if pool has no piece that the garbage collector has not freed.
+func takeReleasedPiece(pool *sync.Pool) *piece {
+	for {
+		reference, isPresent := pool.Get().(*weak.Pointer[piece])
+		if !isPresent {
+			return nil
+		}
+		if released := reference.Value(); released != nil {
+			return released
+		}
+	}
 }
 
 // computeBatchLimitBytes returns the size of the next batch. It shrinks with the fifth power of the send pool's
