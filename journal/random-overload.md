@@ -141,3 +141,27 @@ The seed's largest tables have 1.4 GiB of keys. They remain untested, because th
 
 Seed 790060384 had one further gap in 128 MiB at 8f7433be: 10.0 s in round 41, while the 8,192 clients of another test shared its two cores. Reads timed out, and back-pressure delayed nothing.
 Without that test, the round had 0.6 s alone and 1.6 s in the whole run, at 0dabaaef.
+
+## An invalid run with five members
+
+`--case random --duration 30m --seed 4101`, with five members of 2 GiB at a load average of 95, was **invalid** for two reasons. It had no exit, wrong answer or hang, and peaked at 81.1%. It has not been repeated as a whole.
+
+| Round | Result | Cause |
+|---|---|---|
+| 1000001 | 259 MiB unaccounted, against a limit of 220 | In the replays, [released watch buffers](bugs/released-watch-buffers-stay-live.md). Fixed |
+| 4 | 103 MiB | In the replays, the [stacks of ending streams](bugs/stacks-of-ending-streams.md). Open |
+| 10, 13 | 153 and 176 MiB | Unknown. One replay each, with one member and that fix, had none |
+| 16 | Its clients did not start within 12 minutes | Very likely `NOSPACE`, see below |
+
+Round 16 began to load 1.4 GB of keys at 14:15:24, and other tests found the shared disk full at about 14:16:50. The run probably took much of that space itself: replays of a round like the preceding one needed 3 to 5 GB per member.
+The members' logs were deleted with the run, so the alarm was not observed. It was reproduced with five members of 512 MiB on an ext4 image of 8 GiB, which another program filled for 30 s while round 16 loaded its keys:
+
+| Step | Observation |
+|---|---|
+| The disk is full | All five members are Low, and `NOSPACE` is raised. Puts fail. Reads, a delete and `/readyz` succeed |
+| Space returns | All are Available at the first check, 1 s later. The alarm stays, as [documented](../docs/space.md#recovery), and the load makes no progress for the next 55 s |
+| `etcdctl alarm disarm` | The next Put succeeds. The round completes without a wrong answer, and fails only for its service gap |
+| No disarm, with a shorter `--timeout` | `start the random clients: Start: context deadline exceeded`, as in the original run |
+| The disk is not filled | The round is valid |
+
+The random case never disarms an alarm, and retries its load until the timeout without printing the errors. So a disk that is full for a moment ends the run.
