@@ -71,8 +71,6 @@ type Stream struct {
 	// changed is signaled when commands or pendingCancelCount shrinks, and when isEnded is set.
 	changed  sync.Cond
 	commands []*command
-	// pendingCancelCount counts the cancel requests that are queued or being executed.
-	pendingCancelCount int
 	// Every watcher with a backlog is in queue, which rounds visit, or in loadingWatchers until its load is done.
 	queue           []*watcher
 	loadingWatchers map[*watcher]struct{}
@@ -82,6 +80,9 @@ type Stream struct {
 	err error
 	// isEnded means that the sender has stopped.
 	isEnded bool
+	// pendingCancelCount counts the cancel requests that are queued or being executed.
+	// It fills the padding after isEnded, which keeps a Stream within the allocator's size class of 640 bytes.
+	pendingCancelCount int32
 
 	// reservedWatcherCount counts the watchers, including those of queued commands.
 	reservedWatcherCount atomic.Int64
