@@ -14,6 +14,7 @@ import (
 
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/storage/raftlog"
 	"levee.example/levee/internal/tenant"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot/archive"
@@ -124,10 +125,27 @@ func (r *restorer) importChanges(ctx context.Context, options ReplayOptions, c *
 	if err == nil {
 		err = i.endAtEarlierRevision(ctx, revision, options.HighestRevision)
 	}
+	if err == nil {
+		err = i.startEmptySegment()
+	}
 	if err != nil {
 		return err
 	}
 	return i.finishImport(ctx)
+}
+
+// startEmptySegment appends an entry without values to a new segment. The store and the output keep the segment of the
+// last entry, so each would otherwise have the values of that segment twice.
+func (i *importer) startEmptySegment() error {
+	index := i.log.GetLastIndex()
+	term, err := i.log.GetTerm(index)
+	if err == nil {
+		err = i.log.TruncateAfter(raftlog.EntryID{Index: index, Term: term}, raftlog.State{})
+	}
+	if err == nil {
+		_, err = i.appendValues(nil)
+	}
+	return err
 }
 
 // changeImporter translates changes for an importQueue.
