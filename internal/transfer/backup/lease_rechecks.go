@@ -35,11 +35,11 @@ func (s *session) markOutdatedLeases(batch leaseBatch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index, id := range batch.ids {
-		lease, isRecorded := s.leases.recorded[id]
+		lease, isRecorded := s.leases.getLease(id)
 		hasOtherOwner := batch.tenantNames != nil && batch.tenantNames[index] != lease.tenantName
 		if ttlSeconds := batch.ttlSeconds[index]; isRecorded && ttlSeconds != 0 && (ttlSeconds != lease.ttlSeconds || hasOtherOwner) {
 			lease.isOutdated = true
-			s.leases.recorded[id] = lease
+			s.leases.setLease(id, lease)
 		}
 	}
 }
@@ -47,7 +47,7 @@ func (s *session) markOutdatedLeases(batch leaseBatch) {
 // getEarlierGrantRevisionLocked returns zero, unless ttlSeconds shows a later grant of id than the recorded one.
 // The result is then the last revision whose keys of id all precede the read of the recorded grant.
 func (s *session) getEarlierGrantRevisionLocked(id mvcc.LeaseID, ttlSeconds int64) mvcc.Revision {
-	previous, isRecorded := s.leases.recorded[id]
+	previous, isRecorded := s.leases.getLease(id)
 	if !isRecorded || ttlSeconds == previous.ttlSeconds || s.reader.MayBeProvisional(previous.ttlSeconds) {
 		return 0
 	} else if unread, isUnread := s.leases.unreadIDs[id]; isUnread {

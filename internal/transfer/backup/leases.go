@@ -31,7 +31,10 @@ const (
 
 // leaseTable has the leases that a session has recorded. The cluster has no events for leases, so the session lists them.
 type leaseTable struct {
-	recorded map[mvcc.LeaseID]recordedLease
+	recorded map[mvcc.LeaseID]packedLease
+	// tenantNames has each owner that the session has recorded once, and tenantIndexes is its inverse.
+	tenantNames   []string
+	tenantIndexes map[string]uint32
 	// unreadIDs has the leases of keys whose TTL or owner may be unrecorded. Only a complete leaseBatch removes one.
 	unreadIDs map[mvcc.LeaseID]unreadLease
 	// inheritedRevision is the UnreadLeaseRevision of the previous session, until the first listing is recorded.
@@ -65,17 +68,18 @@ const listingsPerProvisionalRead = 4
 
 func newLeaseTable(open segmentRecord) leaseTable {
 	return leaseTable{
-		firstIndex: open.Index, inheritedRevision: open.UnreadLeaseRevision, recorded: map[mvcc.LeaseID]recordedLease{}, unreadIDs: map[mvcc.LeaseID]unreadLease{},
+		firstIndex: open.Index, inheritedRevision: open.UnreadLeaseRevision, recorded: map[mvcc.LeaseID]packedLease{}, unreadIDs: map[mvcc.LeaseID]unreadLease{},
+		tenantIndexes: map[string]uint32{},
 	}
 }
 
 func (t *leaseTable) addKey(put changes.Change) {
 	// A Put can belong to a later grant of the same ID, unless it replaces the lease's last Put, whose key a revoke would have deleted.
 	isSameGrant := false
-	if lease, isRecorded := t.recorded[put.Lease]; isRecorded {
+	if lease, isRecorded := t.getLease(put.Lease); isRecorded {
 		isSameGrant = lease.lastPutHash == hashKeyVersion(put, put.Version-1)
 		lease.lastPutHash = hashKeyVersion(put, put.Version)
-		t.recorded[put.Lease] = lease
+		t.setLease(put.Lease, lease)
 	}
 	if put.Lease != mvcc.NoLease && !isSameGrant {
 		t.unreadIDs[put.Lease] = unreadLease{firstRevision: cmp.Or(t.unreadIDs[put.Lease].firstRevision, put.Revision), lastRevision: put.Revision}
@@ -163,7 +167,7 @@ func (s *session) addLeasesLocked(batch leaseBatch) {
 		if batch.ttlSeconds[index] == 0 {
 			continue
 		}
-		previous := s.leases.recorded[id]
+		previous, _ := s.leases.getLease(id)
 		lease := recordedLease{ttlSeconds: batch.ttlSeconds[index], listingCount: s.leases.listingCount, tenantName: previous.tenantName, lastPutHash: previous.lastPutHash}
 		if lease.isOwnerRead = batch.tenantNames != nil; lease.isOwnerRead {
 			lease.tenantName = batch.tenantNames[index]
@@ -172,7 +176,7 @@ func (s *session) addLeasesLocked(batch leaseBatch) {
 			change := changes.Change{Kind: changes.SetLease, Lease: id, Revision: earlierGrantRevision, TTLSeconds: lease.ttlSeconds, Key: []byte(lease.tenantName)}
 			_ = s.addChangeLocked(change) // writeErr has the error.
 		}
-		s.leases.recorded[id] = lease
+		s.leases.setLease(id, lease)
 	}
 }
 
@@ -246,13 +250,12 @@ func (s *session) listUnrecordedLeases(ctx context.Context) (request leaseReques
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	request = s.listUnreadLeasesLocked()
-	for _, status := range listed {
-		id := mvcc.LeaseID(status.ID)
+	for _, id := range listed {
 		s.leaseEvidence.addListedLease(id)
-		lease, isRecorded := s.leases.recorded[id]
+		lease, isRecorded := s.leases.getLease(id)
 		if isRecorded {
 			lease.listingCount = s.leases.listingCount
-			s.leases.recorded[id] = lease
+			s.leases.setLease(id, lease)
 		}
 		switch _, isRequested := s.leases.unreadIDs[id]; {
 		case isRequested:
@@ -273,8 +276,8 @@ func (s *session) recordRemovedLeases(ctx context.Context) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for id, lease := range s.leases.recorded {
-		if err == nil && lease.listingCount < s.leases.listingCount {
+	for id, packed := range s.leases.recorded {
+		if err == nil && s.leases.unpackLease(packed).listingCount < s.leases.listingCount {
 			err = s.removeLeaseLocked(id)
 		}
 	}

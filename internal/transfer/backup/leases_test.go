@@ -35,7 +35,7 @@ func TestOnlyAnUpdateOfALeasesLastPutNeedsNoRead(t *testing.T) {
 	last := changes.Change{Kind: changes.Put, Key: []byte("key"), Revision: 5, CreateRevision: 2, Version: 3, Lease: 1}
 	needsRead := func(key string, createRevision mvcc.Revision, version int64) bool {
 		table := newLeaseTable(segmentRecord{})
-		table.recorded[last.Lease] = recordedLease{}
+		table.setLease(last.Lease, recordedLease{})
 		table.addKey(last)
 		table.markRead(last.Lease, last.Revision)
 		table.addKey(changes.Change{Kind: changes.Put, Key: []byte(key), Revision: 20, CreateRevision: createRevision, Version: version, Lease: last.Lease})

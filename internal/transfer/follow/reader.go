@@ -79,8 +79,8 @@ func (r *Reader) DownloadSnapshot(ctx context.Context, path string) error {
 }
 
 // ListLeases includes every lease that was granted before the call and still exists.
-func (r *Reader) ListLeases(ctx context.Context) ([]*pb.LeaseStatus, error) {
-	return r.source.listLeases(ctx)
+func (r *Reader) ListLeases(ctx context.Context) ([]mvcc.LeaseID, error) {
+	return r.source.listLeaseIDs(ctx)
 }
 
 // LimitConfirmedRevision returns the highest revision up to limit whose revokes the next ListLeases reflects. That is limit, except for a standby.
