@@ -41,6 +41,9 @@ type Options struct {
 	Output io.Writer
 	// AssumedRevision is zero, or a revision of the target that the operator knows to be part of etcd's history.
 	AssumedRevision mvcc.Revision
+
+	// waitsForStoppedSource suspends connectTimeout for the source in the phase changes.Stopping. Follow sets it.
+	waitsForStoppedSource bool
 }
 
 // migration is the state of one command.
@@ -80,7 +83,11 @@ func runMigration(ctx context.Context, options Options, prepareTarget func(*migr
 		status, err = prepareTarget(m, status)
 	}
 	if err == nil && status.Phase != changes.Promoted {
-		status, err = m.connectToSource(ctx, sourceConnection, status)
+		connect := m.connectToSource
+		if options.waitsForStoppedSource {
+			connect = m.connectToSourceAfterStop
+		}
+		status, err = connect(ctx, sourceConnection, status)
 	}
 	if err == nil && status.Phase == changes.Promoted {
 		err = m.checkEarlierCutover(ctx, sourceConnection, status)
@@ -208,6 +215,7 @@ func (m *migration) runCopier(ctx context.Context, status changes.Status, run fu
 // Follow keeps the target equal to the source until a cutover has promoted the target. It returns the last revision that was copied.
 // While another command has the session, it waits, and takes over if that command fails.
 func Follow(ctx context.Context, options Options) (lastRevision mvcc.Revision, err error) {
+	options.waitsForStoppedSource = true
 	finishReload := func(m *migration, status changes.Status) (changes.Status, error) { return m.finishReload(ctx, status) }
 	err = runMigration(ctx, options, finishReload, func(m *migration, status changes.Status) (err error) {
 		for status.Phase != changes.Promoted {

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"levee.example/levee/internal/base/wait"
@@ -28,4 +29,17 @@ func (m *migration) identifySourceUnlessPromoted(ctx context.Context, sourceConn
 		return previous, nil
 	}
 	return latest, err
+}
+
+// connectToSourceAfterStop repeats a connectToSource that has timed out and has begun or ended in the phase changes.Stopping.
+// A cutover can stay in that phase for longer than connectTimeout after it has stopped the source.
+func (m *migration) connectToSourceAfterStop(ctx context.Context, sourceConnection *connection, previous changes.Status) (changes.Status, error) {
+	for {
+		latest, err := m.connectToSource(ctx, sourceConnection, previous)
+		if !errors.Is(err, errConnectTimeout) || previous.Phase != changes.Stopping && latest.Phase != changes.Stopping {
+			return latest, err
+		}
+		m.reporter.reportStepf("waiting, because %v", err)
+		previous = latest
+	}
 }
