@@ -56,3 +56,4 @@ A reader who wrote none of these changes compared each with the test before it.
 With the watcher's exact tolerance, 26 of 26 cases of `levee-auth` with a killed or partitioned source passed. Of `etcd-auth`, 7 of 26 failed because etcd refused its own token or a login failed, and 2 more lost their watcher before any fault. Three members of etcd 3.7.4 return the same errors without Levee.
 On a loaded machine and without a fault, 1,551 of 11,252 new watches got `invalid auth token`. With paused members, 4 more of 5,257 got `leader changed`, and 2 `request timed out`.
 The likely cause of the first is that a simple token carries the consistent index from before its login, so that a lagging member does not wait for that entry.
+The watcher therefore also resumes after those errors, but only if etcd alone took part: it issued and refused the token, or its endpoint failed the login.

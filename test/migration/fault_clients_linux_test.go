@@ -39,10 +39,14 @@ type faultClients struct {
 }
 
 // startFaultClients requires a target that follows.
-func startFaultClients(t *testing.T, sourceEndpoints, targetEndpoints []string, l login) *faultClients {
+func startFaultClients(t *testing.T, sourceEndpoints, targetEndpoints []string, l login, isEtcdSource bool) *faultClients {
+	var etcdEndpoints []string
+	if isEtcdSource {
+		etcdEndpoints = sourceEndpoints
+	}
 	allEndpoints := slices.Concat(sourceEndpoints, targetEndpoints)
 	c := &faultClients{workload: startWorkload(t, allEndpoints,
-		workloadOptions{writerCount: 3, valueSizeBytes: 100, writeInterval: 100 * time.Millisecond, writeTimeout: time.Second, renewedTTLSeconds: 600, login: l})}
+		workloadOptions{writerCount: 3, valueSizeBytes: 100, writeInterval: 100 * time.Millisecond, writeTimeout: time.Second, renewedTTLSeconds: 600, login: l, etcdEndpoints: etcdEndpoints})}
 	var ctx context.Context
 	ctx, c.cancel = context.WithCancel(t.Context())
 	t.Cleanup(c.goroutines.Wait)

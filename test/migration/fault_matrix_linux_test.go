@@ -183,7 +183,7 @@ func (c faultCase) runMigration(t *testing.T, binary string) {
 		// After this linearizable call, the member knows that it follows.
 		o.login.readPhase(t, []string{endpoint})
 	}
-	o.clients = startFaultClients(t, o.source.GetEndpoints(), o.target.GetEndpoints(), clientLogin)
+	o.clients = startFaultClients(t, o.source.GetEndpoints(), o.target.GetEndpoints(), clientLogin, program != leveeSource)
 	putKeys(t, o.source.client, workloadPrefix+"old/", 40, 10, 100)
 	o.waitUntil("a holder in the source", func() bool { return o.clients.hasHeldLock("source") })
 	o.waitForWrites()

@@ -34,6 +34,8 @@ type workloadOptions struct {
 	writeInterval, writeTimeout time.Duration
 	renewedTTLSeconds           int64
 	login                       login
+	// etcdEndpoints is that of tokenTracker.
+	etcdEndpoints []string
 }
 
 // workload is clients that know the endpoints of both clusters and nothing of a migration. It records what they get.
@@ -64,7 +66,7 @@ func startWorkload(t *testing.T, endpoints []string, options workloadOptions) *w
 	require.NoError(t, err)
 	put, err := w.client.Put(t.Context(), renewedKey, "value", clientv3.WithLease(grant.ID))
 	require.NoError(t, err)
-	w.watchTokens.sourceID = put.Header.ClusterId
+	w.watchTokens.sourceID, w.watchTokens.etcdEndpoints = put.Header.ClusterId, options.etcdEndpoints
 	watchConfig := options.login.getConfig(endpoints)
 	watchConfig.DialOptions = w.watchTokens.getDialOptions()
 	go func(client *clientv3.Client, revision int64) {
@@ -80,11 +82,11 @@ func startWorkload(t *testing.T, endpoints []string, options workloadOptions) *w
 	return w
 }
 
-// recordEvents returns zero, or the revision from which to watch again after the source has refused a token of the standby.
+// recordEvents returns zero, or the revision from which to watch again after the source has refused a token of the standby, or etcd has failed a login.
 func (w *workload) recordEvents(responses clientv3.WatchChan, firstRevision int64) (nextRevision int64) {
 	for response := range responses {
 		w.mutex.Lock()
-		if err := response.Err(); w.watchTokens.isRefusalOfStandbyToken(err) {
+		if err := response.Err(); w.watchTokens.isRefusalOfStandbyToken(err) || w.watchTokens.isEtcdLoginFailure(err) {
 			defer w.mutex.Unlock()
 			return max(firstRevision, w.lastWatchedRevision+1)
 		}
