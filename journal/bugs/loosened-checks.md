@@ -57,3 +57,17 @@ With the watcher's exact tolerance, 26 of 26 cases of `levee-auth` with a killed
 On a loaded machine and without a fault, 1,551 of 11,252 new watches got `invalid auth token`. With paused members, 4 more of 5,257 got `leader changed`, and 2 `request timed out`.
 The likely cause of the first is that a simple token carries the consistent index from before its login, so that a lagging member does not wait for that entry.
 The watcher therefore also resumes after those errors, but only if etcd alone took part: it issued and refused the token, or its endpoint failed the login.
+
+## Verdicts of a second reader
+
+This reader wrote none of these changes either.
+
+| Change | Verdict and reason | Now |
+|---|---|---|
+| The watcher resumes after etcd's own login failures | Looser, and hides no failure of Levee. It needs an etcd source, and either a failed login at its address or its cluster ID on both the token and the refusal. The watch resumes at the next revision, so every event is still checked | |
+| 9de7a886, 132e7ff5: `runInterceptedCampaign` calls the member's handlers | Weaker. Its calls always had service keys, so it no longer tested the cleanup below format 5 | Three of its four former tests also run without service keys. The fourth then fails, because its repetition runs at format 5, whose cleanup leaves a key without a record; it keeps one variant |
+| The same commits remove two expected failures | Stricter. The wait for the cleanup grew from 2 s to a minute, but only had to fail before, and the lease has 600 s | |
+| 3bcb36ee: refusals of grpc-node | The replaced test required a behavior that was withdrawn. But the checks of the limit's count, of an empty range and of a later admission went with it | They are restored |
+| 87ac1551 | As strict. The helper still runs the manual's script, which no longer takes a list of members. No assertion changed | |
+| f34856b1 | Stricter. But its check of an exited `levee migrate` looked for a line that the test had already read from the first command | It also fails if that command has reported a takeover, which a cutover causes |
+| 864aebb6 | Stricter or as strict. The simulated etcd permits the client's keepalives, so that only the stall ends the download | |

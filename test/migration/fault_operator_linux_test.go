@@ -204,7 +204,7 @@ func (o *operator) completeMigration(remedy stoppingRemedy) {
 		o.startSource()
 		if o.isUserRemoved && wasSourceStopped && phase == changes.Streaming && o.commands[followerSubject].hasExited() {
 			// A command that starts beside a stopped source fails, and the cutover has asked for one to remove its fence.
-			require.False(o.t, o.commands[followerSubject].waitForLine("following the source|^panic"), "`levee migrate` has exited after its start")
+			require.False(o.t, o.commands[followerSubject].waitForLine("following the source|has taken over the target|^panic"), "`levee migrate` has exited after its start")
 			o.startFollower()
 		}
 		if phase == changes.Stopping && remedy == abortRemedy {

@@ -134,15 +134,25 @@ const nodeUserAgent = "grpc-node-js/1.14.0"
 func TestWatchOfNodeAboveTheLimitIsRefusedAndTheOthersContinue(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Options{})
-	s := f.openStreamWithUserAgent(nodeUserAgent)
-	s.server.SetWatcherLimit(new(singleWatcherLimit))
+	s, limit := f.openStreamWithUserAgent(nodeUserAgent), new(singleWatcherLimit)
+	s.server.SetWatcherLimit(limit)
 	running := s.createWatch(&pb.WatchCreateRequest{Key: []byte("a")})
 	s.sendCreate(&pb.WatchCreateRequest{Key: []byte("b")})
 	s.requireNext(&pb.WatchResponse{Header: newTestHeader(f.getRevision()), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: errTooManyWatchers.Error()})
-	f.Put("a", "1")
-	response := s.requireResponse()
-	require.Equal(t, running.WatchId, response.WatchId)
-	require.Len(t, response.Events, 1)
+	s.sendCreate(&pb.WatchCreateRequest{Key: []byte("b"), RangeEnd: []byte("a")})
+	s.requireNext(&pb.WatchResponse{Header: newTestHeader(f.getRevision()), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reasonEmptyRange})
+	require.EqualValues(t, 1, limit.watcherCount.Load())
+	requireEvent := func(key string, watchID int64) {
+		f.Put(key, "1")
+		response := s.requireResponse()
+		require.Equal(t, watchID, response.WatchId)
+		require.Len(t, response.Events, 1)
+	}
+	requireEvent("a", running.WatchId)
+
+	limit.RemoveWatcher()
+	requireEvent("b", s.createWatch(&pb.WatchCreateRequest{Key: []byte("b")}).WatchId)
+	requireEvent("a", running.WatchId)
 }
 
 // npm's etcd3 sends no create request on a stream after a response with both created and canceled.
