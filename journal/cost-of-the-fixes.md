@@ -83,3 +83,18 @@ Every run was valid, and had no failed write, leader change or OOM kill. Release
 | 1 | 64.9 | 127 | 146 | 1,544 | 11.9 | 0.4 | 13564288834617767796 |
 | 2 | 152.6 | 196 | 224 | 1,540 | 10.4 | 10.9 | 10261854548863762215 |
 | 3 | 77.9 | 182 | 227 | 1,529 | 10.5 | 4.1 | 17190088605991155227 |
+
+## At b4797b3
+
+`plain` by the first method, on a quiet host: the steal was at most 0.4 cores. Every run was valid and had no failed write.
+
+| Run | Commit | Storm, s | Lists only, s | Write p99 before and in the storm, ms | Watch lag p99, ms | Memory, MiB | CPU time of the run, s | Seed |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 8d1d636 | 52.2 | 48.7 | 76, 72 | 87 | 1,507 | 2,338 | 10041650199535017 |
+| 2 | b4797b3 | 50.1 | 46.7 | 16, 49 | 61 | 1,523 | 2,206 | 542921686254179629 |
+| 3 | 8d1d636 | 52.6 | 48.6 | 53, 62 | 77 | 1,520 | 2,230 | 7501626501339439753 |
+| 4 | b4797b3 | 52.6 | 48.8 | 105, 58 | 72 | 1,518 | 2,249 | 4033206086834987729 |
+| 5 | 8d1d636 | 54.3 | 50.3 | 83, 53 | 71 | 1,520 | 2,274 | 9577191423486011185 |
+| 6 | b4797b3 | 51.1 | 47.3 | 225, 51 | 64 | 1,522 | 2,235 | 16533784133371198015 |
+
+The medians are 52.6 and 51.1 s, and the ranges overlap, so the fixes cost nothing that these runs can show. The write p99 in the 20 s after the load again exceeded 100 ms in two runs, and is still undiagnosed.

@@ -82,6 +82,15 @@ func TestDocumentedStopWaitsForAnUnadvertisedSourceEndpoint(t *testing.T) {
 	require.NoError(t, m.startUntil("stopping the source", "cutover", "--stop-source-command", m.source.getDocumentedStopCommand(t)).waitForExit())
 }
 
+func TestDocumentedStopEndsIfItsSignalsReachNoMember(t *testing.T) {
+	t.Parallel()
+	m := startEtcdMigration(t)
+	_, script, _ := strings.Cut(m.source.getDocumentedStopCommand(t), "\n")
+	cutover := m.startUntil("the source serves again", "cutover", "--stop-timeout=1s", "--stop-source-command", "send_signal() { return 255; }\n"+script)
+	require.Error(t, cutover.waitForExit())
+	require.NoError(t, getError(m.sourceClient.Put(t.Context(), "key", "value")))
+}
+
 func TestDocumentedStopAllowsAFinalCheckIfAnAdvertisedClientURLReachesTheTarget(t *testing.T) {
 	t.Parallel()
 	m := startEtcdMigration(t)

@@ -51,7 +51,10 @@ func (m *memberMonitor) listAcceptingEndpoints() (endpoints []string) {
 
 // waitUntilDraining returns once a longer wait of the stop command cannot make a check final, or ctx has ended. No proof depends on it.
 // etcd closes a port before it drains the streams of its JSON gateway, and resets the gRPC connections afterwards, so a closed port ends the wait too.
-func (m *memberMonitor) waitUntilDraining(ctx context.Context) {
+// So does timeout, because the stop command's signal may have missed a member.
+func (m *memberMonitor) waitUntilDraining(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, max(timeout, minDrainDuration))
+	defer cancel()
 	isListening := func(endpoint string) bool {
 		socket, err := dialEndpoint(ctx, endpoint)
 		if err == nil {

@@ -100,7 +100,7 @@ func (m *migration) stopSource(ctx context.Context, options CutoverOptions, expe
 	if options.ReportDrain != nil {
 		checker.Go(func() {
 			if monitor != nil {
-				monitor.waitUntilDraining(ctx)
+				monitor.waitUntilDraining(ctx, options.StopTimeout)
 			}
 			options.ReportDrain()
 		})
