@@ -130,6 +130,7 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Where the storm's time goes](where-the-time-goes.md)
 - [An independent check of release 0.4.0](final-check.md)
 - [What the fixes of 0.5.0 cost in the storm](cost-of-the-fixes.md)
+- [The final check of 0.5.0](final-check.md)
 
 ## Background
 
