@@ -3,6 +3,7 @@ package auth_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -218,4 +219,26 @@ func TestProxyWatchThatResumesAfterARevocationIsCanceledAsCompacted(t *testing.T
 	canceled := c.receiveResponse(c.openRawStream(alice, &pb.WatchCreateRequest{Key: []byte("/a/key"), PrevKv: true, ProgressNotify: true, StartRevision: 1}))
 	require.True(t, canceled.Canceled && canceled.CompactRevision > 0 && len(canceled.Events) == 0, "response %v", canceled)
 	require.Equal(t, rpctypes.ErrGRPCPermissionDenied.Error(), canceled.CancelReason)
+}
+
+// A client of the proxy lists again after each cancellation. The second start revision is in the future, so that watch has no events.
+func TestCancellationOfANewForbiddenProxyWatchIsDelayed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	alice := c.authenticateUser(c.members[0], "alice")
+	c.revokePrefix("/a/")
+	c.requireSuccess(c.root.Put(c.ctx, "/a/key", ""))
+	stream := c.openRawStream(alice, &pb.WatchCreateRequest{Key: []byte("/b/key")})
+	for _, startRevision := range []int64{1, 1000} {
+		startTime := time.Now()
+		request := &pb.WatchCreateRequest{Key: []byte("/a/key"), PrevKv: true, ProgressNotify: true, StartRevision: startRevision}
+		require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}))
+		require.True(t, c.receiveResponse(stream).Created)
+		canceled := c.receiveResponse(stream)
+		require.GreaterOrEqual(t, time.Since(startTime), 100*time.Millisecond)
+		require.True(t, canceled.Canceled && canceled.CompactRevision > 0 && len(canceled.Events) == 0, "response %v", canceled)
+		require.Equal(t, rpctypes.ErrGRPCPermissionDenied.Error(), canceled.CancelReason)
+	}
+	c.requireSuccess(c.root.Txn(c.ctx).Then(clientv3.OpPut("/a/key", ""), clientv3.OpPut("/b/key", "")).Commit())
+	require.Equal(t, "/b/key", string(c.receiveResponse(stream).Events[0].Kv.Key))
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -85,10 +86,17 @@ func (s *Stream) createAuthorizedWatcher(c *command) *pb.WatchResponse {
 		c.release()
 		return s.denyWatch(denial)
 	}
-	if denial != "" {
-		s.revocation = &revocationState{forbiddenWatchers: []forbiddenWatcher{{c.watcher, denial}}}
+	// grpc-proxy sends the watches of all users with the token of one, so a client that may list the keys repeats a
+	// watch without a permission. deliverBatch cancels that one after delayCancellation, which paces the client.
+	if denial != "" && c.refusalReason != rpctypes.ErrGRPCPermissionDenied.Error() {
+		s.queueForbiddenWatcher(c.watcher, denial)
 	}
 	return s.createWatcher(c.watcher, c.keyRange, c.firstRevision)
+}
+
+// queueForbiddenWatcher makes the cancellation of w the next step. It requires that hasForbiddenWatchers is false.
+func (s *Stream) queueForbiddenWatcher(w *watcher, denial string) {
+	s.revocation = &revocationState{forbiddenWatchers: []forbiddenWatcher{{w, denial}}}
 }
 
 // checkRevocation precedes each step outside a large revision. A round reads its revision in an earlier step than

@@ -306,7 +306,7 @@ func (s *Stream) createWatcher(w *watcher, keyRange mvcc.KeyRange, firstRevision
 	s.addProgressWatcher(w, current)
 	// Only a new watcher is held to the logical compaction revision. A running
 	// one continues for as long as its events exist.
-	w.isCompacted = w.hasForeignRevision || (firstRevision != 0 && firstRevision < max(compacted, s.getGapEnd(w)))
+	w.isCompacted = w.isDenied || w.hasForeignRevision || (firstRevision != 0 && firstRevision < max(compacted, s.getGapEnd(w)))
 	// etcd sends an event of the compaction revision without its previous value.
 	// Kubernetes' storage suite requires the watch to fail. grpc-proxy sets prev_kv whether or not its client did.
 	if !w.isProxy {

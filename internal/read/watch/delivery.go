@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"levee.example/levee/internal/read/watch/history"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -88,6 +90,10 @@ func (s *Stream) deliverBatch(w *watcher, batch *history.Batch) (waitReason, err
 		return waitNone, nil
 	case s.pendingEviction.Load() != nil || w.isCompacted && w.isCancellationDelayed.Load():
 		s.round.hasBacklog = true
+		return waitNone, nil
+	case w.isDenied:
+		// createAuthorizedWatcher has queued the cancellation for every other denial.
+		s.queueForbiddenWatcher(w, rpctypes.ErrGRPCPermissionDenied.Error())
 		return waitNone, nil
 	case w.isCompacted:
 		return s.resumeOrCancelCompacted(w, query.From.Revision)

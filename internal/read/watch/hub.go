@@ -263,7 +263,7 @@ func (h *Hub) addWatcher(w *watcher, keyRange mvcc.KeyRange, firstRevision mvcc.
 	current, compacted = h.options.Store.GetRevisions()
 	w.next = mvcc.Sequence{Revision: cmp.Or(firstRevision, current+1)}
 	w.deliveredRevision = cmp.Or(w.startRevision, current+1) - 1
-	if w.hasForeignRevision || w.startRevision < w.stream.getGapEnd(w) {
+	if w.isDenied || w.hasForeignRevision || w.startRevision < w.stream.getGapEnd(w) {
 		// Only a watcher with a backlog gets its cancellation.
 		w.next.Revision = min(w.next.Revision, current)
 	}
