@@ -137,6 +137,23 @@ func TestKeyIsArchivedOnlyWithItsLease(t *testing.T) {
 	}
 }
 
+func TestUpdatesOfLeasedKeysAreArchivedWithoutReadsOfTheLease(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	proxy := f.startProxy()
+	grant, err := f.client.Grant(t.Context(), 3600)
+	require.NoError(t, err)
+	putKeys := func() {
+		f.putKey("first", "", clientv3.WithLease(grant.ID))
+		f.putKey("second", "", clientv3.WithLease(grant.ID))
+	}
+	putKeys()
+	f.startRecording()
+	defer proxy.blockMethod(pb.Lease_LeaseTimeToLive_FullMethodName)()
+	putKeys()
+	f.waitUntilArchived()
+}
+
 func TestAgeIncludesUnreadLeasesUsersAndTenants(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -38,7 +38,7 @@ func TestPackedLeaseKeepsEachField(t *testing.T) {
 		expectedLeases := map[mvcc.LeaseID]recordedLease{}
 		for id := range mvcc.LeaseID(24) {
 			expectedLeases[id] = recordedLease{
-				ttlSeconds: 9_000_000_000 - int64(id), lastPutHash: ^uint32(id), tenantName: []string{"first", "", "second"}[id/8],
+				ttlSeconds: 9_000_000_000 - int64(id), tenantName: []string{"first", "", "second"}[id/8],
 				listingCount: listingCount - uint64(id&1), isOwnerRead: id&2 != 0, isOutdated: id&4 != 0,
 			}
 			table.setLease(id, expectedLeases[id])

@@ -12,7 +12,7 @@ import (
 // recheckedLeaseCount is the number of recorded leases that are read again in each maxPollInterval.
 const recheckedLeaseCount = 256
 
-// recheckLeases reads the recorded leases in a cycle. Neither a listing nor an event shows that one was revoked and granted again without a key.
+// recheckLeases reads the recorded leases in a cycle. Neither a listing nor an event shows that one was revoked and granted again without a new key.
 func (s *session) recheckLeases(ctx context.Context) error {
 	var remainingIDs []mvcc.LeaseID
 	for wait.SleepFor(ctx, maxPollInterval) == nil {

@@ -3,8 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
-	"hash/crc32"
 	"maps"
 	"slices"
 	"sync"
@@ -59,8 +57,6 @@ type recordedLease struct {
 	isOwnerRead bool
 	// isOutdated means that a recheck has read another TTL or owner.
 	isOutdated bool
-	// lastPutHash is zero, or hashKeyVersion of the lease's last Put.
-	lastPutHash uint32
 }
 
 // listingsPerProvisionalRead separates the reads of a TTL that may be provisional, because it may be final too.
@@ -74,24 +70,11 @@ func newLeaseTable(open segmentRecord) leaseTable {
 }
 
 func (t *leaseTable) addKey(put changes.Change) {
-	// A Put can belong to a later grant of the same ID, unless it replaces the lease's last Put, whose key a revoke would have deleted.
-	isSameGrant := false
-	if lease, isRecorded := t.getLease(put.Lease); isRecorded {
-		isSameGrant = lease.lastPutHash == hashKeyVersion(put, put.Version-1)
-		lease.lastPutHash = hashKeyVersion(put, put.Version)
-		t.setLease(put.Lease, lease)
-	}
-	if put.Lease != mvcc.NoLease && !isSameGrant {
+	// A new key can belong to a later grant of the same ID. So can an existing key, but that is left to recheckLeases,
+	// because the reads of unreadIDs delay time marks, segments and the head.
+	if _, isRecorded := t.recorded[put.Lease]; put.Lease != mvcc.NoLease && (!isRecorded || put.Version == 1) {
 		t.unreadIDs[put.Lease] = unreadLease{firstRevision: cmp.Or(t.unreadIDs[put.Lease].firstRevision, put.Revision), lastRevision: put.Revision}
 	}
-}
-
-// hashKeyVersion identifies a version of the key of put. After a collision, only a recheck finds a later grant.
-func hashKeyVersion(put changes.Change, version int64) uint32 {
-	var fields [16]byte
-	binary.BigEndian.PutUint64(fields[:], uint64(put.CreateRevision))
-	binary.BigEndian.PutUint64(fields[8:], uint64(version))
-	return crc32.Update(crc32.Checksum(put.Key, castagnoli), castagnoli, fields[:])
 }
 
 // markRead takes the revision that the watch had reached before the read of the lease id.
@@ -168,7 +151,7 @@ func (s *session) addLeasesLocked(batch leaseBatch) {
 			continue
 		}
 		previous, _ := s.leases.getLease(id)
-		lease := recordedLease{ttlSeconds: batch.ttlSeconds[index], listingCount: s.leases.listingCount, tenantName: previous.tenantName, lastPutHash: previous.lastPutHash}
+		lease := recordedLease{ttlSeconds: batch.ttlSeconds[index], listingCount: s.leases.listingCount, tenantName: previous.tenantName}
 		if lease.isOwnerRead = batch.tenantNames != nil; lease.isOwnerRead {
 			lease.tenantName = batch.tenantNames[index]
 		}

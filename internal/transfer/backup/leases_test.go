@@ -30,19 +30,17 @@ func TestReadOfALeaseCoversOnlyEarlierKeys(t *testing.T) {
 	require.Zero(t, table.getUnreadRevision())
 }
 
-func TestOnlyAnUpdateOfALeasesLastPutNeedsNoRead(t *testing.T) {
+func TestOnlyANewKeyOrAnUnrecordedLeaseNeedsARead(t *testing.T) {
 	t.Parallel()
-	last := changes.Change{Kind: changes.Put, Key: []byte("key"), Revision: 5, CreateRevision: 2, Version: 3, Lease: 1}
-	needsRead := func(key string, createRevision mvcc.Revision, version int64) bool {
+	const recordedID, unrecordedID = 1, 2
+	needsRead := func(id mvcc.LeaseID, version int64) bool {
 		table := newLeaseTable(segmentRecord{})
-		table.setLease(last.Lease, recordedLease{})
-		table.addKey(last)
-		table.markRead(last.Lease, last.Revision)
-		table.addKey(changes.Change{Kind: changes.Put, Key: []byte(key), Revision: 20, CreateRevision: createRevision, Version: version, Lease: last.Lease})
+		table.setLease(recordedID, recordedLease{})
+		table.addKey(changes.Change{Kind: changes.Put, Revision: 20, Version: version, Lease: id})
 		return table.getUnreadRevision() != 0
 	}
-	require.False(t, needsRead("key", 2, 4))
-	require.True(t, needsRead("other", 2, 4))
-	require.True(t, needsRead("key", 2, 5), "the key had another lease in between")
-	require.True(t, needsRead("key", 10, 4), "the key was deleted in between")
+	require.False(t, needsRead(recordedID, 2))
+	require.False(t, needsRead(mvcc.NoLease, 1))
+	require.True(t, needsRead(recordedID, 1))
+	require.True(t, needsRead(unrecordedID, 2))
 }

@@ -4,8 +4,7 @@ import "levee.example/levee/internal/storage/mvcc"
 
 // packedLease is a recordedLease in 16 bytes instead of 40, so that a member's limit of leases fits in the command's memory.
 type packedLease struct {
-	ttlSeconds  int64
-	lastPutHash uint32
+	ttlSeconds int64
 	// state has the flags, and from tenantIndexShift on an index of leaseTable.tenantNames.
 	state uint32
 }
@@ -30,7 +29,7 @@ func (t *leaseTable) getLease(id mvcc.LeaseID) (_ recordedLease, isRecorded bool
 
 func (t *leaseTable) unpackLease(packed packedLease) recordedLease {
 	return recordedLease{
-		ttlSeconds: packed.ttlSeconds, lastPutHash: packed.lastPutHash, tenantName: t.tenantNames[packed.state>>tenantIndexShift],
+		ttlSeconds: packed.ttlSeconds, tenantName: t.tenantNames[packed.state>>tenantIndexShift],
 		listingCount: t.listingCount - (t.listingCount^uint64(packed.state))&oddListingFlag,
 		isOwnerRead:  packed.state&ownerReadFlag != 0, isOutdated: packed.state&outdatedFlag != 0,
 	}
@@ -49,5 +48,5 @@ func (t *leaseTable) setLease(id mvcc.LeaseID, lease recordedLease) {
 	if lease.isOutdated {
 		state |= outdatedFlag
 	}
-	t.recorded[id] = packedLease{ttlSeconds: lease.ttlSeconds, lastPutHash: lease.lastPutHash, state: state}
+	t.recorded[id] = packedLease{ttlSeconds: lease.ttlSeconds, state: state}
 }

@@ -39,18 +39,21 @@ func (f *fixture) requireRestoredTTL(revision mvcc.Revision, expectedTTLSeconds 
 	require.Equal(f.t, expectedTTLSeconds, actualTTLSeconds, "the TTL is that of another grant")
 }
 
+// It passes if a listing or a recheck finds the repeated grant before the Put.
 func TestExistingKeyIsArchivedWithTheTTLOfARepeatedGrant(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	proxy := f.startProxy()
-	f.putKey("key", "")
-	f.grantRepeatedLease(firstTTLSeconds)
-	f.startRecording()
-	f.repeatGrant(proxy)
-	revision := f.putKey("key", "", clientv3.WithLease(repeatedLeaseID))
-	f.putKey("later", "")
-	f.waitUntilArchived()
-	f.requireRestoredTTL(revision, secondTTLSeconds)
+	expectedfailure.RunIntermittent(t, "the TTL is that of another grant", func(t *testing.T) {
+		f := newFixture(t)
+		proxy := f.startProxy()
+		f.putKey("key", "")
+		f.grantRepeatedLease(firstTTLSeconds)
+		f.startRecording()
+		f.repeatGrant(proxy)
+		revision := f.putKey("key", "", clientv3.WithLease(repeatedLeaseID))
+		f.putKey("later", "")
+		f.waitUntilArchived()
+		f.requireRestoredTTL(revision, secondTTLSeconds)
+	})
 }
 
 func TestRepeatedGrantWithoutKeysIsArchived(t *testing.T) {
