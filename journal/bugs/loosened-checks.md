@@ -71,3 +71,6 @@ This reader wrote none of these changes either.
 | 87ac1551 | As strict. The helper still runs the manual's script, which no longer takes a list of members. No assertion changed | |
 | f34856b1 | Stricter. But its check of an exited `levee migrate` looked for a line that the test had already read from the first command | It also fails if that command has reported a takeover, which a cutover causes |
 | 864aebb6 | Stricter or as strict. The simulated etcd permits the client's keepalives, so that only the stall ends the download | |
+
+**The undone read of a repeated grant (c7d5cdd).** A reader who did not write it found its test changes to match the undo: the body of `TestExistingKeyIsArchivedWithTheTTLOfARepeatedGrant` is unchanged, and is now a known issue.
+The replaced unit test covers each branch of the restored condition.
