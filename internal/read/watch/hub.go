@@ -148,6 +148,9 @@ type Hub struct {
 	spillExtents extentAllocator
 
 	liveSenders, catchUpSenders scheduler
+	// memoryWaits runs the tasks of awaitMemory, and spillWrites those of startSpill.
+	memoryWaits, spillWrites taskQueue
+	pinRenewer               pinRenewer
 
 	// ctx ends at Close, which then waits for goroutines.
 	ctx        context.Context
@@ -197,6 +200,7 @@ func NewHub(options Options) (*Hub, error) {
 	monitor := newMonitor(hub)
 	hub.goroutines.Go(hub.runDispatcher)
 	hub.goroutines.Go(monitor.run)
+	hub.goroutines.Go(func() { hub.pinRenewer.renewPins(hub.ctx, spillDelayIntervalCount*options.MonitorInterval) })
 	hub.compactedHistory = newCompactedHistory(&hub.options)
 	hub.goroutines.Go(func() { hub.compactedHistory.followCompactions(hub.ctx) })
 	return hub, nil

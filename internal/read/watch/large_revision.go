@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"time"
@@ -9,7 +8,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/base/invariants"
-	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/read/watch/history"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -46,8 +44,8 @@ func (p *messagePosition) getQueryThrough(last mvcc.Sequence) history.Query {
 type largeRevision struct {
 	watcher *watcher
 	pin     *mvcc.Pin
-	// stopRenewal is not nil once holdPin has succeeded.
-	stopRenewal context.CancelFunc
+	// renewer is not nil once holdPin has succeeded.
+	renewer *pinRenewer
 	// After spillDeadline, the rest is spilled as soon as the client blocks. writeTime is that of the last piece.
 	spillDeadline, writeTime time.Time
 	// isFragmented means that Options.FragmentSizeBytes limits each message.
@@ -185,7 +183,7 @@ func (s *Stream) writeNextPiece(batch *history.Batch) (waitReason, error) {
 // a message that cannot be completed ends every watch of its stream. If the revision is already reclaimed, it sets isCompacted and returns false.
 func (s *Stream) holdPin() bool {
 	l := s.large
-	if l.stopRenewal != nil {
+	if l.renewer != nil {
 		return true
 	}
 	// l.pin may have expired while the sender waited.
@@ -195,13 +193,8 @@ func (s *Stream) holdPin() bool {
 		return false
 	}
 	l.pin.Release()
-	ctx, cancel := context.WithTimeout(context.Background(), maxPinDuration)
-	l.pin, l.stopRenewal = pin, cancel
-	s.waiters.Go(func() {
-		for wait.SleepFor(ctx, s.getSpillDelay()) == nil {
-			pin.Renew()
-		}
-	})
+	l.pin, l.renewer = pin, &s.hub.pinRenewer
+	l.renewer.addPin(pin)
 	return true
 }
 
@@ -297,8 +290,8 @@ func (s *Stream) endLargeRevision() {
 
 func (l *largeRevision) releasePin() {
 	l.pin.Release()
-	if l.stopRenewal != nil {
-		l.stopRenewal()
+	if l.renewer != nil {
+		l.renewer.removePin(l.pin)
 	}
 	if l.spillTimer != nil {
 		l.spillTimer.Stop()

@@ -62,7 +62,7 @@ type sender struct {
 	seenWakeupCount int64
 	// nextScheduled belongs to the scheduler.
 	nextScheduled *Stream
-	// waiters counts the goroutines that wait for memory or a grant on behalf of the sender.
+	// waiters counts the goroutines and queued tasks that wait for memory or a grant on behalf of the sender.
 	waiters sync.WaitGroup
 	outputState
 	pacingState
@@ -164,6 +164,8 @@ func (s *Stream) runStep(batch *history.Batch) (waitReason, error) {
 func (s *Stream) endSender(err error) {
 	s.fail(err)
 	s.transport.Interrupt()
+	s.hub.memoryWaits.cancelTask(s)
+	s.hub.spillWrites.cancelTask(s)
 	s.stopProgressTimer()
 	if s.large != nil {
 		s.large.releasePin()

@@ -38,7 +38,7 @@ type spill struct {
 func (s *Stream) startSpill() {
 	started, position, prefix := new(spill), s.large.messagePosition, s.large.prefix
 	s.large.spill, s.state = started, stateSpilling
-	s.runSpillTask(started, func(ctx context.Context) {
+	s.hub.spillWrites.addTask(s, s.prepareSpillTask(started, func(ctx context.Context) {
 		err := s.hub.writeSpill(ctx, started, position)
 		if err == nil {
 			s.hub.metrics.spilledRevisions.Inc()
@@ -52,16 +52,21 @@ func (s *Stream) startSpill() {
 			s.hub.releaseSpill(started)
 			s.hub.options.Logger.Warn("cannot copy a partly sent revision to disk or memory; reclamation waits until the watch client has read it", "revision", position.next.Revision, "error", errors.Join(err, copyErr))
 		}
-	})
+	}))
 }
 
 func (s *Stream) runSpillTask(owned *spill, task func(context.Context)) {
+	s.waiters.Go(s.prepareSpillTask(owned, task))
+}
+
+// prepareSpillTask gives owned to task, and returns the function that runs it.
+func (s *Stream) prepareSpillTask(owned *spill, task func(context.Context)) func() {
 	owned.isBusy.Store(true)
-	s.waiters.Go(func() {
+	return func() {
 		task(s.transport.Context())
 		owned.isBusy.Store(false)
 		s.wakeSender()
-	})
+	}
 }
 
 // writeSpill appends the events from position on to a file. Spills take turns, so they pin the blocks of one batch.
