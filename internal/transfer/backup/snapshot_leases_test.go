@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"levee.example/levee/internal/tools/expectedfailure"
 	"levee.example/levee/internal/transfer/backup"
 )
 
@@ -72,4 +73,32 @@ func TestLastSegmentOfRelease040WithoutMarksEndsNoLease(t *testing.T) {
 	}
 	require.NoError(t, backup.RemoveTimeMarks(filepath.Join(f.path, slices.Max(names))))
 	f.requireRestoredLeases(0, liveID)
+}
+
+// It can pass if the blocked listing times out.
+func TestLaterRevokeInAnArchiveOfRelease040EndsNoLease(t *testing.T) {
+	t.Parallel()
+	expectedfailure.RunIntermittent(t, "elements differ", func(t *testing.T) {
+		f := newFixture(t)
+		liveID := f.grantLeaseWithKeys()
+		proxy := f.startProxy()
+		stopRecording := f.startRecording()
+		f.waitUntilArchived()
+		// As in release 0.4.0, the removal of the lease then has no evidence that it outlived its key.
+		unblockListings := proxy.blockMethod(pb.Lease_LeaseLeases_FullMethodName)
+		f.putKey("unlocked", "", clientv3.WithLease(liveID))
+		f.deleteKeys("unlocked")
+		f.storeTwoSegments()
+		revision := f.putKey("restored", "")
+		f.storeTwoSegments()
+		_, err := f.client.Revoke(t.Context(), liveID)
+		require.NoError(t, err)
+		unblockListings()
+		f.waitUntilArchived()
+		stopRecording()
+		for _, name := range f.listObjects("changes") {
+			require.NoError(t, backup.RemoveListings(filepath.Join(f.path, name)))
+		}
+		f.requireRestoredLeases(revision, liveID)
+	})
 }
