@@ -55,9 +55,10 @@ SIMULATION_PACKAGES = $(shell go list ./internal/read/... ./internal/resource/..
 PROTOCOL_PACKAGE = $(shell go list ./internal/replication/consensus/protocol)
 
 # The simulations occupy every core. The other packages run members with real timeouts, so they follow.
+# Each member preallocates 256 MiB of disk space, which -parallel limits.
 unit-test:
 	$(MAKE) --no-print-directory -j 2 protocol-test simulation-test
-	go test $(TEST_FLAGS) -timeout 40m -p 8 $(filter-out $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGES) $(PROTOCOL_PACKAGE),$(shell go list ./...))
+	go test $(TEST_FLAGS) -timeout 40m -p 8 -parallel 16 $(filter-out $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGES) $(PROTOCOL_PACKAGE),$(shell go list ./...))
 
 protocol-test:
 	GOMAXPROCS=8 go test -tags invariants -timeout 40m $(PROTOCOL_PACKAGE)
