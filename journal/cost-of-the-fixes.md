@@ -98,3 +98,17 @@ Every run was valid, and had no failed write, leader change or OOM kill. Release
 | 6 | b4797b3 | 51.1 | 47.3 | 225, 51 | 64 | 1,522 | 2,235 | 16533784133371198015 |
 
 The medians are 52.6 and 51.1 s, and the ranges overlap, so the fixes cost nothing that these runs can show. The write p99 in the 20 s after the load again exceeded 100 ms in two runs, and is still undiagnosed.
+
+## With 400 stalled watchers, at 715528b and 1871630
+
+Both commits are of 0.5.0. The later one has a queue for watch streams that was [partly undone](bugs/goroutines-of-waiting-watch-streams.md) afterwards.
+Every run was valid and had no failed write. In each, all 400 watchers were evicted and resumed.
+
+| Run | Commit | Storm, s | Write p99 before and in the storm, ms | Watch lag p99, ms | Memory, MiB | Steal, cores | Seed |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 1 | 715528b | 69.1 | 142, 96 | 135 | 1,533 | 4.6 | 1016326535710493823 |
+| 2 | 1871630 | 61.7 | 47, 144 | 185 | 1,521 | 1.5 | 13447880914999148311 |
+| 3 | 715528b | 55.9 | 41, 72 | 116 | 1,522 | 0.8 | 4970019046662649771 |
+| 4 | 1871630 | 54.6 | 92, 59 | 109 | 1,514 | 0.3 | 4788766584571414183 |
+| 5 | 715528b | 52.1 | 129, 53 | 99 | 1,512 | 0.2 | 4519298203294063559 |
+| 6 | 1871630 | 54.9 | 93, 58 | 105 | 1,520 | 1.2 | 3934419116824918288 |

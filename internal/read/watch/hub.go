@@ -148,9 +148,9 @@ type Hub struct {
 	spillExtents extentAllocator
 
 	liveSenders, catchUpSenders scheduler
-	// memoryWaits runs the tasks of awaitMemory, and spillWrites those of startSpill.
-	memoryWaits, spillWrites taskQueue
-	pinRenewer               pinRenewer
+	// spillWrites runs the tasks of startSpill.
+	spillWrites taskQueue
+	pinRenewer  pinRenewer
 
 	// ctx ends at Close, which then waits for goroutines.
 	ctx        context.Context

@@ -46,7 +46,6 @@ func (m *monitor) run() {
 		select {
 		case <-ticker.C:
 			m.checkStreams()
-			m.memoryWaits.completeTasks((*Stream).tryGrantMemory)
 			m.updateBatchLimit()
 			m.resizeNewestValues()
 		case <-m.ctx.Done():

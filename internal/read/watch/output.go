@@ -170,31 +170,17 @@ func (s *Stream) awaitClient() waitReason {
 // There is no timeout: a shortage in the server ends no stream.
 func (s *Stream) awaitMemory() waitReason {
 	s.isAwaitingMemory.Store(true)
-	s.hub.memoryWaits.addTask(s, func() {
+	s.waiters.Go(func() {
 		reservation, err := s.transport.ReservePiece(computePieceCostBytes(maxPrefixBytes + minimumBatchBytes))
 		if err != nil {
 			s.fail(err)
 			return
 		}
-		s.grantMemory(reservation)
+		s.grantedPiece.Store(&piece{reservation: reservation})
+		s.isAwaitingMemory.Store(false)
+		s.wakeSender()
 	})
 	return waitMemory
-}
-
-// tryGrantMemory ends a queued awaitMemory if that needs no wait. The workers
-// of its client may all serve streams that are not read, and wait for their credit.
-func (s *Stream) tryGrantMemory() bool {
-	reservation, isReserved := s.transport.TryReservePiece(computePieceCostBytes(maxPrefixBytes + minimumBatchBytes))
-	if isReserved {
-		s.grantMemory(reservation)
-	}
-	return isReserved
-}
-
-func (s *Stream) grantMemory(reservation *budget.Reservation) {
-	s.grantedPiece.Store(&piece{reservation: reservation})
-	s.isAwaitingMemory.Store(false)
-	s.wakeSender()
 }
 
 func (s *Stream) releaseGrantedMemory() {

@@ -164,7 +164,6 @@ func (s *Stream) runStep(batch *history.Batch) (waitReason, error) {
 func (s *Stream) endSender(err error) {
 	s.fail(err)
 	s.transport.Interrupt()
-	s.hub.memoryWaits.cancelTask(s)
 	s.hub.spillWrites.cancelTask(s)
 	s.stopProgressTimer()
 	if s.large != nil {

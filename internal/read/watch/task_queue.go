@@ -14,7 +14,8 @@ const maxTaskWorkerCount = 256
 // not charged for a stack, so the tasks beyond maxTaskWorkerCount wait without a goroutine.
 //
 // A client with a task always has a worker, which takes that client's tasks in FIFO order.
-// No task therefore waits here for another client. The zero value is an empty queue.
+// No task therefore waits here for another client. A task must not wait for its own client, which would block that client's other streams.
+// The zero value is an empty queue.
 type taskQueue struct {
 	// mutex protects the fields below. It precedes the locks of the transport and of the ledger.
 	mutex       sync.Mutex
@@ -88,22 +89,6 @@ func (q *taskQueue) cancelTask(s *Stream) {
 	if client := q.clients[clientID]; client != nil && client.elements[s] != nil {
 		client.removeElement(client.elements[s])
 		s.waiters.Done()
-	}
-}
-
-// completeTasks removes each queued task whose work tryComplete has done. tryComplete runs under q.mutex and must not block.
-func (q *taskQueue) completeTasks(tryComplete func(*Stream) bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for _, client := range q.clients {
-		for element := client.queued.Front(); element != nil; {
-			s, next := element.Value.(*streamTask).stream, element.Next()
-			if tryComplete(s) {
-				client.removeElement(element)
-				s.waiters.Done()
-			}
-			element = next
-		}
 	}
 }
 
