@@ -112,3 +112,18 @@ Every run was valid and had no failed write. In each, all 400 watchers were evic
 | 4 | 1871630 | 54.6 | 92, 59 | 109 | 1,514 | 0.3 | 4788766584571414183 |
 | 5 | 715528b | 52.1 | 129, 53 | 99 | 1,512 | 0.2 | 4519298203294063559 |
 | 6 | 1871630 | 54.9 | 93, 58 | 105 | 1,520 | 1.2 | 3934419116824918288 |
+
+## At c978fdf, the last change of the product
+
+`plain` by the first method. Every run was valid and had no failed write.
+
+| Run | Commit | Storm, s | Lists only, s | Write p99, ms | Watch lag p99, ms | Memory, MiB | Steal, cores | Seed |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 8d1d636 | 54.2 | 50.0 | 104 | 126 | 1,540 | 0.1 | 6594563457850702533 |
+| 2 | c978fdf | 52.3 | 48.9 | 55 | 69 | 1,537 | 0.1 | 15904387519709155308 |
+| 3 | 8d1d636 | 51.9 | 48.6 | 88 | 106 | 1,522 | 0.1 | 14962117225912967477 |
+| 4 | c978fdf | 61.7 | 56.8 | 112 | 130 | 1,512 | 1.7 | 10812666540596803118 |
+| 5 | 8d1d636 | 54.2 | 50.4 | 54 | 66 | 1,515 | 0.2 | 5632207739619730387 |
+| 6 | c978fdf | 54.7 | 51.0 | 53 | 65 | 1,519 | 0.3 | 15771863304641575178 |
+
+The medians are 54.2 and 54.7 s. The slowest run had the most steal.

@@ -9,7 +9,8 @@ Each check ran once, on the commit that its row names. Fixes continued meanwhile
 | Rolling upgrades under leased Txns, with 704 kills from 0.3.0 and 707 from 0.4.0 | 980db68 | No discarded store, equal hashes, and every acknowledged key. The control, from 0.3.0 to 0.4.0, discarded 22 stores in 94 kills |
 | Every case of `make migration-fault-test`, with seed 0 | 715528b | **996 of 1,002 passed.** Four showed [a bug that is now fixed](bugs/restarted-follower-gives-up-during-a-stop.md), and in two an overloaded etcd answered too late. None had a wrong record |
 | `overload --case random --duration 30m --seed 4101`, one member of 128 MiB | 980db68 | Valid, in at most 81.9% |
-| The same with five members of 2 GiB | 715528b | **[Invalid](random-overload.md#an-invalid-run-with-five-members)**, and not repeated |
+| The same with seed 5150282 | 1871630 | Valid, in at most 80.1%. A first start was stopped after 5 minutes, when other tests had filled the disk and raised `NOSPACE` |
+| Seed 4101 with five members of 2 GiB | 715528b | **[Invalid](random-overload.md#an-invalid-run-with-five-members)**, and not repeated |
 | Full-scale storms on a quiet machine | | [All valid](cost-of-the-fixes.md) |
 
 ## What the record did not cover
