@@ -1,4 +1,4 @@
-# docker build -t levee:0.5.0 .
+# docker build -t levee:0.6.0 .
 FROM golang:1.26-bookworm AS build
 WORKDIR /source
 COPY go.mod go.sum ./

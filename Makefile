@@ -6,6 +6,7 @@ RELEASE_0_1_0_COMMIT := 9b7248bcbfa4f652404bc668d41e56ad308359ef
 RELEASE_0_2_0_COMMIT := 4b7c485c5e88f63a41b039913b49b7ffa6b22a39
 RELEASE_0_3_0_COMMIT := f969b639c32b78769acbc2b820ed340afd3b99ec
 RELEASE_0_4_0_COMMIT := 8d1d636542f5ada01e298ec5556dcf4c8588f304
+RELEASE_0_5_0_COMMIT := 7f35a7d1f2dc5fcce6a76064f6ef71af07661730
 KUBERNETES_1_34_VERSION := 1.34.3
 KUBERNETES_1_37_VERSION := v1.37.2
 SEAWEEDFS_VERSION := 4.18
@@ -68,7 +69,7 @@ simulation-test:
 	GOMAXPROCS=8 go test $(TEST_FLAGS) -timeout 40m $(SIMULATION_PACKAGES)
 
 # Each of these packages runs many member processes, so they take turns.
-cluster-test: bin/etcd bin/etcdctl bin/etcdutl bin/levee-0.1.0 bin/levee-0.2.0 bin/levee-0.3.0 bin/levee-0.4.0
+cluster-test: bin/etcd bin/etcdctl bin/etcdutl bin/levee-0.1.0 bin/levee-0.2.0 bin/levee-0.3.0 bin/levee-0.4.0 bin/levee-0.5.0
 	go test $(TEST_FLAGS) -timeout 40m -p 2 $(CLUSTER_PACKAGES)
 
 # test/kubernetes is a module of its own. -count=1, because go test does not know that its results depend on bin/levee.
@@ -131,7 +132,7 @@ bin/etcd-3.5 bin/etcd-3.6: bin/etcd-%:
 	rm -r $@-module
 
 # The releases that the upgrade tests start from. They are built from git history, so the clone must not be shallow.
-bin/levee-0.1.0 bin/levee-0.2.0 bin/levee-0.3.0 bin/levee-0.4.0: bin/levee-%:
+bin/levee-0.1.0 bin/levee-0.2.0 bin/levee-0.3.0 bin/levee-0.4.0 bin/levee-0.5.0: bin/levee-%:
 	rm -rf $@-source && mkdir -p $@-source
 	git archive $(RELEASE_$(subst .,_,$*)_COMMIT) | tar -x -C $@-source
 	go build -C $@-source -buildvcs=false -o $(CURDIR)/$@ ./cmd/levee

@@ -14,7 +14,7 @@ etcd:
   local:
     # kubeadm runs REPOSITORY/etcd:TAG, and reads the tag as etcd's version.
     imageRepository: registry.example/levee
-    imageTag: 3.7.4-levee.0.5.0
+    imageTag: 3.7.4-levee.0.6.0
     extraArgs:
       - name: witness-directory
         value: /run/levee

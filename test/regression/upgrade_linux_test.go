@@ -26,7 +26,7 @@ const (
 )
 
 // rollingUpgradeFormats maps the binary of each release from which a rolling upgrade can start to its format version.
-var rollingUpgradeFormats = map[string]version.Format{previousBinaryName: version.MinPeerFormat, "levee-0.4.0": version.Format4}
+var rollingUpgradeFormats = map[string]version.Format{previousBinaryName: version.MinPeerFormat, "levee-0.4.0": version.Format4, "levee-0.5.0": version.Format5}
 
 // upgradeScenario is a cluster that the released binary has founded.
 type upgradeScenario struct {

@@ -16,8 +16,10 @@ const (
 	Format4 Format = 4
 	// Format5 is the format of release 0.5.0.
 	Format5 Format = 5
+	// Format6 is the format of release 0.6.0.
+	Format6 Format = 6
 	// MaxFormat is the highest format that this build supports. It supports every lower one.
-	MaxFormat = Format5
+	MaxFormat = Format6
 	// MinPeerFormat is the lowest MaxFormat of a member to which this build connects.
 	MinPeerFormat = Format3
 )

@@ -3,7 +3,7 @@ package version
 
 const (
 	// Levee is this product's own version.
-	Levee = "0.5.0"
+	Levee = "0.6.0"
 	// EtcdServer is the etcd release whose API Levee implements. kube-apiserver and
 	// kubeadm enable features by this number, so the API reports it instead of Levee.
 	EtcdServer = "3.7.4"
