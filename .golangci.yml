@@ -33,7 +33,7 @@ linters:
           files: ["**/internal/base/compress/**", "**/internal/base/invariants/**", "**/internal/base/stack/**", "**/internal/base/wait/**", "**/internal/base/wire/**", "**/internal/base/version/**", "**/internal/base/cgroupstat/**", "**/internal/tools/exposition/**", "**/internal/base/socketio/**", "**/internal/base/diskio/**", "!$test"]
           deny: &levee
             - pkg: levee.example/levee
-              desc: see the import order in docs/architecture.md
+              desc: see the import order in docs/internals/architecture.md
         client:
           list-mode: lax
           files: ["${config-path}/client/**", "${config-path}/examples/**", "!$test"]

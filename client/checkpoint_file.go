@@ -19,7 +19,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// docs/formats/checkpoint.md specifies the file.
+// docs/internals/formats/checkpoint.md specifies the file.
 const (
 	checkpointMagic       = "LEVEEVW\n"
 	checkpointVersion     = 1

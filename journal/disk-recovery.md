@@ -4,7 +4,7 @@
 
 Raft assumes that a member never forgets an acknowledgement or a vote. An operator who restores a copy, wipes a directory or loses a file
 breaks that. etcd then panics or loses acknowledged writes, depending on what its leader remembers (etcd issue 13509).
-`docs/formats/peer.md` has the rules that Levee uses. This entry says why.
+`docs/internals/formats/peer.md` has the rules that Levee uses. This entry says why.
 
 ## Options
 

@@ -12,7 +12,7 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// docs/formats/commands.md specifies the rows.
+// docs/internals/formats/commands.md specifies the rows.
 const (
 	rowFormatVersion = 1
 	settingsRowKey   = "settings"

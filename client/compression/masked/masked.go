@@ -1,4 +1,4 @@
-// Package masked decodes the masked MinLZ encoding, which docs/formats/compression.md specifies.
+// Package masked decodes the masked MinLZ encoding, which docs/internals/formats/compression.md specifies.
 // Unlike package compression, importing it changes nothing in the process.
 package masked
 

@@ -11,7 +11,7 @@ import (
 )
 
 // A use extends a simple token on all members. Each member periodically sends the changes of its extensionTable to the leader, and receives
-// those of the leader's in return. So a token stays valid elsewhere when the only member that has seen it fails. See docs/formats/commands.md.
+// those of the leader's in return. So a token stays valid elsewhere when the only member that has seen it fails. See docs/internals/formats/commands.md.
 
 const (
 	// maxExtensionCount limits the extensions of one request or response. Another call follows a full one at once.

@@ -1,5 +1,5 @@
 // Package compress assembles compressed gRPC messages from segments that many
-// responses share. docs/formats/compression.md specifies both encodings.
+// responses share. docs/internals/formats/compression.md specifies both encodings.
 package compress
 
 import (

@@ -2,7 +2,7 @@ package version
 
 // Format is the cluster format version. It selects the commands, entries and file layouts that members may
 // write. The leader raises it through the log once every member supports the new value, and it never decreases.
-// docs/formats/README.md lists what each value enables.
+// docs/internals/formats/README.md lists what each value enables.
 type Format uint32
 
 const (

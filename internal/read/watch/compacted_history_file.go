@@ -16,7 +16,7 @@ type SummaryStorage interface {
 	WriteChangedKeys(summary []byte) error
 }
 
-// storedSummary is the format of a compactedHistory. See docs/formats/data-directory.md.
+// storedSummary is the format of a compactedHistory. See docs/internals/formats/data-directory.md.
 type storedSummary struct {
 	Version       int              `json:"version"`
 	FirstRevision mvcc.Revision    `json:"first_revision"`

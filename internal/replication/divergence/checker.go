@@ -2,7 +2,7 @@
 //
 // The leader names an applied index. Every member reports its mvcc.StateHash at that index, and the
 // leader publishes the hash on which a majority of the voters agrees. Each member, the leader included,
-// compares that with its own. Nothing is written to the log. docs/formats/commands.md specifies the calls.
+// compares that with its own. Nothing is written to the log. docs/internals/formats/commands.md specifies the calls.
 //
 // The state hash covers changes, and not stored rows. So a member with data of an earlier release, whose files
 // lacked the checks against stale blocks, also has its stored contents compared once, through the same calls.

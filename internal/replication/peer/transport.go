@@ -1,5 +1,5 @@
 // Package peer carries opaque messages between members, as length-prefixed
-// frames on TCP or TLS connections. docs/formats/peer.md has the format.
+// frames on TCP or TLS connections. docs/internals/formats/peer.md has the format.
 //
 // Each member dials one connection per lane to each peer, and sends only on
 // connections that it has dialed. A message is delivered at most once. It is

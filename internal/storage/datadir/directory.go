@@ -1,6 +1,6 @@
 // Package datadir owns the layout of a member's data directory. The log and the
 // store live together in a generation, so that one rename replaces both.
-// docs/formats/data-directory.md specifies the layout.
+// docs/internals/formats/data-directory.md specifies the layout.
 package datadir
 
 import (

@@ -3,7 +3,7 @@
 // The checksums of formats 1 and 2 do not cover a file's identity, so a lost write can leave the intact bytes of a deleted
 // file. The migration gives each table a mask and each value file a salt. It copies one file at a time, and after every
 // step the directory is a store that release 0.3.0 opens too. A copy keeps any stale bytes of its source, so the store is also
-// marked for a comparison with the other members. docs/formats/store.md specifies the steps.
+// marked for a comparison with the other members. docs/internals/formats/store.md specifies the steps.
 package migrate
 
 import (

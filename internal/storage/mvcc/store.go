@@ -13,7 +13,7 @@
 //     of every version in it that the copier skipped.
 //   - A merge in the value store drops a value only if the index has flushed the deletion of its version.
 //
-// docs/formats/store.md specifies the files.
+// docs/internals/formats/store.md specifies the files.
 package mvcc
 
 import (

@@ -11,7 +11,7 @@ import (
 
 // StateHash chains every change that the Writer has made since the store reached version.Format2. It is
 // equal on all members at one applied index: it covers no log position, batch boundary or background work.
-// docs/formats/store.md specifies it, and a change of its inputs needs a new cluster format version.
+// docs/internals/formats/store.md specifies it, and a change of its inputs needs a new cluster format version.
 type StateHash uint64
 
 func (h StateHash) String() string { return fmt.Sprintf("%016x", uint64(h)) }

@@ -4,7 +4,7 @@
 //
 // The bytes of a segment never change. Replacing a suffix of the log starts a new
 // segment whose header names the last entry that remains valid.
-// docs/formats/log.md specifies the format and the recovery rules.
+// docs/internals/formats/log.md specifies the format and the recovery rules.
 package raftlog
 
 import (

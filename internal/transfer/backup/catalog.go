@@ -1,5 +1,5 @@
 // Package backup keeps the snapshots of a live cluster and the changes between them in an archive, and reproduces
-// any revision from it. docs/formats/archive.md specifies the archive. See journal/continuous-backup.md.
+// any revision from it. docs/internals/formats/archive.md specifies the archive. See journal/continuous-backup.md.
 package backup
 
 import (

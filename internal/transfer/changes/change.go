@@ -1,5 +1,5 @@
 // Package changes defines the ordered stream of changes that copies a cluster with its revisions, and the
-// requests that deliver it to another cluster. docs/formats/changes.md specifies both.
+// requests that deliver it to another cluster. docs/internals/formats/changes.md specifies both.
 package changes
 
 import (

@@ -1,6 +1,6 @@
 // Package snapshot moves a member's state as files: to another member, to a
 // backup, and from a backup or an etcd snapshot into a new data directory.
-// docs/formats/snapshot.md specifies the streams.
+// docs/internals/formats/snapshot.md specifies the streams.
 package snapshot
 
 import (

@@ -20,7 +20,7 @@ func encodeTestTxn(request *pb.TxnRequest) []byte {
 	return apply.EncodeTxnCommand(request, apply.SummarizeTxn(request))
 }
 
-// The expected bytes are the example in docs/formats/commands.md.
+// The expected bytes are the example in docs/internals/formats/commands.md.
 func TestCommandFormatIsStable(t *testing.T) {
 	expected := "010101" + "016b" + "05000000" + "0200000005" + "0e000000" + "02000001" + "06000000" +
 		hex.EncodeToString(mvcc.EncodeValue(nil, []byte("v"))) + "02000000" + "0100"

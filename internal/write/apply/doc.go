@@ -5,5 +5,5 @@
 // randomness and the operating system out of this package.
 //
 // Errors that a client causes are etcd's rpctypes errors, unwrapped. The command
-// format is specified in docs/formats/commands.md.
+// format is specified in docs/internals/formats/commands.md.
 package apply

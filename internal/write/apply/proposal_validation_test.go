@@ -241,6 +241,6 @@ func TestNoProposedCommandStopsApply(t *testing.T) {
 		}
 	}
 	require.Greater(t, liveVersionCount, int64(seedCount), "too few Puts were admitted")
-	// These are the kinds of docs/formats/commands.md.
+	// These are the kinds of docs/internals/formats/commands.md.
 	require.Subset(t, proposedKinds, []byte{1, 2, 3, 4, 5, 6, 8, 9, 10, 22, 23})
 }

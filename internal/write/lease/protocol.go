@@ -9,7 +9,7 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// The calls from a member to the leader are specified in docs/formats/commands.md.
+// The calls from a member to the leader are specified in docs/internals/formats/commands.md.
 const (
 	callFormatVersion = 1
 	// A call in streamCallFormatVersion needs version.Format4, and adds streamIDSizeBytes to each query.

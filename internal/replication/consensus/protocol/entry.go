@@ -12,7 +12,7 @@ import (
 	"levee.example/levee/internal/replication/consensus/membership"
 )
 
-// entryVersion is the first byte of an entry of requests. docs/formats/peer.md has the format.
+// entryVersion is the first byte of an entry of requests. docs/internals/formats/peer.md has the format.
 const entryVersion = 1
 
 // barrierEntryVersion is the first byte of a barrier that holds a membership.ChangeAdmit.

@@ -12,7 +12,7 @@ import (
 
 // recoveryState tracks a member whose disk may have gone back in time. Such a
 // member is Recovering: it neither votes nor serves until it has applied an
-// entry that was committed without it. docs/formats/peer.md lists the rules.
+// entry that was committed without it. docs/internals/formats/peer.md lists the rules.
 type recoveryState struct {
 	isVerified bool
 	// hasLostData is true if the witness is invalid, or the log has been refilled from empty without becoming Verified.

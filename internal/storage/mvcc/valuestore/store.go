@@ -4,7 +4,7 @@
 // partition it by key range. A version's ID selects its run and its key selects the file: there are no
 // Bloom filters, merging iterators or tombstones. A merge combines adjacent runs, and drops the
 // records that the caller no longer needs. It commits one file at a time and deletes the input files
-// that it has passed, so it needs little free space. docs/formats/store.md specifies the files.
+// that it has passed, so it needs little free space. docs/internals/formats/store.md specifies the files.
 package valuestore
 
 import (

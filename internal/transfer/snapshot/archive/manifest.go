@@ -1,6 +1,6 @@
 // Package archive streams a set of files with checksums, in fixed memory. An
 // archive is self-delimiting: its manifest gives the size of everything after it.
-// docs/formats/snapshot.md specifies the format.
+// docs/internals/formats/snapshot.md specifies the format.
 package archive
 
 import (
