@@ -31,8 +31,14 @@ type memoryCgroup interface {
 	readMemoryUsage(*Usage) error
 	setMemoryLimit(limitBytes int64) error
 	openDiskCgroup() (diskCgroup, error)
-	// openCPUCgroup limits the member to quotaMicroseconds of CPU time in each cpuPeriodMicroseconds.
-	openCPUCgroup(quotaMicroseconds int64) (processCgroup, error)
+	openCPUCgroup() (cpuCgroup, error)
+}
+
+// cpuCgroup limits one member's CPU time.
+type cpuCgroup interface {
+	processCgroup
+	// setCPUQuota allows quotaMicroseconds of CPU time in each cpuPeriodMicroseconds. Zero is unlimited.
+	setCPUQuota(quotaMicroseconds int64) error
 }
 
 // diskCgroup limits one member's disk bandwidth.

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"errors"
 	"path/filepath"
 
@@ -59,15 +60,17 @@ func (c *cgroupV1) createInHierarchy(controller string) (*cgroupV1, error) {
 	return &cgroupV1{cgroupDirectory: directory, qualifiedName: c.qualifiedName}, err
 }
 
-func (c *cgroupV1) openCPUCgroup(quotaMicroseconds int64) (processCgroup, error) {
+func (c *cgroupV1) openCPUCgroup() (cpuCgroup, error) {
 	cpu, err := c.createInHierarchy("cpu")
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(cpu.writeFile("cpu.cfs_period_us", "%d", cpuPeriodMicroseconds), cpu.writeFile("cpu.cfs_quota_us", "%d", quotaMicroseconds)); err != nil {
-		return nil, errors.Join(err, cpu.remove())
-	}
 	return cpu, nil
+}
+
+func (c *cgroupV1) setCPUQuota(quotaMicroseconds int64) error {
+	const unlimitedQuota = -1
+	return errors.Join(c.writeFile("cpu.cfs_period_us", "%d", cpuPeriodMicroseconds), c.writeFile("cpu.cfs_quota_us", "%d", cmp.Or(quotaMicroseconds, unlimitedQuota)))
 }
 
 func (c *cgroupV1) openDiskCgroup() (diskCgroup, error) {

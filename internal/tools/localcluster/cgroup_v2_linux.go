@@ -105,20 +105,26 @@ func (c *cgroupV2) setDiskLimit(path string, limit DiskLimit) error {
 	if err != nil {
 		return err
 	}
-	formatRate := func(rate uint64) string {
-		if rate == 0 {
-			return "max"
-		}
-		return strconv.FormatUint(rate, 10)
-	}
 	return c.writeFile("io.max", "%d:%d rbps=%s wbps=%s riops=%[5]s wiops=%[5]s", major, minor,
-		formatRate(limit.ReadBytesPerSecond), formatRate(limit.WriteBytesPerSecond), formatRate(limit.OperationsPerSecond))
+		formatLimit(limit.ReadBytesPerSecond), formatLimit(limit.WriteBytesPerSecond), formatLimit(limit.OperationsPerSecond))
 }
 
 // openCPUCgroup returns c itself, as openDiskCgroup does.
-func (c *cgroupV2) openCPUCgroup(quotaMicroseconds int64) (processCgroup, error) {
+func (c *cgroupV2) openCPUCgroup() (cpuCgroup, error) {
 	if err := c.parent.writeFile(subtreeControlFile, "+cpu"); err != nil {
 		return nil, err
 	}
-	return c, c.writeFile("cpu.max", "%d %d", quotaMicroseconds, cpuPeriodMicroseconds)
+	return c, nil
+}
+
+func (c *cgroupV2) setCPUQuota(quotaMicroseconds int64) error {
+	return c.writeFile("cpu.max", "%s %d", formatLimit(uint64(quotaMicroseconds)), cpuPeriodMicroseconds)
+}
+
+// formatLimit takes zero for no limit.
+func formatLimit(limit uint64) string {
+	if limit == 0 {
+		return "max"
+	}
+	return strconv.FormatUint(limit, 10)
 }

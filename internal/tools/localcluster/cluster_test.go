@@ -141,19 +141,28 @@ func TestCgroupHoldsTheMemberFromItsStartAndEnforcesTheLimit(t *testing.T) {
 	}))
 }
 
-func TestCPULimitAppliesFromTheStart(t *testing.T) {
+func TestCPULimitAppliesFromTheStartOrWhileTheMemberRuns(t *testing.T) {
 	const memoryLimitBytes, limitCores = 64 << 20, 0.1
 	if !newScriptCluster(t, "true", Options{MemoryLimitBytes: memoryLimitBytes}).HasCgroups() {
 		t.Skip("this process may not create cgroups")
 	}
-	member := newScriptCluster(t, "while :; do :; done", Options{MemoryLimitBytes: memoryLimitBytes, CPULimitCores: limitCores}).GetMembers()[0]
-	startTime := time.Now()
-	require.NoError(t, member.Start())
-	const cpuTime = 100 * time.Millisecond
-	require.Eventually(t, func() bool {
-		usage, err := member.GetUsage()
-		return err == nil && usage.CPUTime >= cpuTime
-	}, time.Minute, 5*time.Millisecond)
-	// The factor covers the quota of the first period, and the kernel's accounting by ticks.
-	require.Less(t, cpuTime.Seconds()/time.Since(startTime).Seconds(), 2*limitCores)
+	for _, initialLimitCores := range []float64{limitCores, 0} {
+		member := newScriptCluster(t, "while :; do :; done", Options{MemoryLimitBytes: memoryLimitBytes, CPULimitCores: initialLimitCores}).GetMembers()[0]
+		require.NoError(t, member.Start())
+		if initialLimitCores == 0 {
+			require.NoError(t, member.SetCPULimit(limitCores))
+		}
+		startTime := time.Now()
+		initial, err := member.GetUsage()
+		require.NoError(t, err)
+		const cpuTime = 100 * time.Millisecond
+		require.Eventually(t, func() bool {
+			usage, err := member.GetUsage()
+			return err == nil && usage.CPUTime-initial.CPUTime >= cpuTime
+		}, time.Minute, 5*time.Millisecond)
+		// The factor covers the quota of the first period, and the kernel's accounting by ticks.
+		require.Less(t, cpuTime.Seconds()/time.Since(startTime).Seconds(), 2*limitCores)
+		require.Eventually(t, func() bool { return member.ReadThreadStates() == ThreadStates{RunnableCount: 1} }, time.Minute, 5*time.Millisecond)
+		require.NoError(t, member.SetCPULimit(0))
+	}
 }

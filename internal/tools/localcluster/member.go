@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -49,8 +50,8 @@ type Member struct {
 	cgroup memoryCgroup
 	// diskCgroup is nil until the first call of SetDiskLimit.
 	diskCgroup diskCgroup
-	// cpuCgroup is nil unless Options.CPULimitCores is set.
-	cpuCgroup processCgroup
+	// cpuCgroup is nil until the first call of SetCPULimit.
+	cpuCgroup cpuCgroup
 	// process is the latest process, which may have exited, or nil.
 	process *process
 	// earlierUsage holds the cumulative counters of the processes before it.
@@ -223,13 +224,39 @@ func (m *Member) SetDiskLimit(limit DiskLimit) (err error) {
 		if m.diskCgroup, err = m.cgroup.openDiskCgroup(); err != nil {
 			return fmt.Errorf("create the disk cgroup of %s: %w", m.Name, err)
 		}
-		if m.process != nil && !m.process.hasExited() {
-			if err := m.diskCgroup.addProcess(m.process.id); err != nil {
-				return err
-			}
+		if err := m.addRunningProcessLocked(m.diskCgroup); err != nil {
+			return err
 		}
 	}
 	return m.diskCgroup.setDiskLimit(m.cluster.options.DataDirectory, limit)
+}
+
+// SetCPULimit replaces the member's CPU quota, whether the member runs or not. Zero is unlimited.
+func (m *Member) SetCPULimit(limitCores float64) (err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.cgroup == nil {
+		return fmt.Errorf("limit the CPU time of %s: the member has no cgroup", m.Name)
+	}
+	if m.cpuCgroup == nil {
+		if m.cpuCgroup, err = m.cgroup.openCPUCgroup(); err != nil {
+			return fmt.Errorf("create the CPU cgroup of %s: %w", m.Name, err)
+		}
+		if err := m.addRunningProcessLocked(m.cpuCgroup); err != nil {
+			return err
+		}
+	}
+	if err := m.cpuCgroup.setCPUQuota(int64(math.Ceil(limitCores * cpuPeriodMicroseconds))); err != nil {
+		return fmt.Errorf("limit %s to %g cores: %w", m.Name, limitCores, err)
+	}
+	return nil
+}
+
+func (m *Member) addRunningProcessLocked(cgroup processCgroup) error {
+	if m.process == nil || m.process.hasExited() {
+		return nil
+	}
+	return cgroup.addProcess(m.process.id)
 }
 
 // SetMemoryLimit changes the hard limit of the member's cgroup, whether the member runs or not.

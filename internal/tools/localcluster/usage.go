@@ -11,12 +11,17 @@ import (
 	"levee.example/levee/internal/base/cgroupstat"
 )
 
+// clockTickDuration is the unit of the times in /proc, on every architecture that Go supports.
+const clockTickDuration = 10 * time.Millisecond
+
 // Usage is a member's resource usage. Without cgroups, only AnonymousBytes and
 // SharedMemoryBytes of the memory fields are set. Without /proc, a running
 // process contributes nothing.
 type Usage struct {
 	// The counters are cumulative over all starts of the member.
-	CPUTime        time.Duration
+	CPUTime time.Duration
+	// KernelCPUTime is the part of CPUTime in kernel mode.
+	KernelCPUTime  time.Duration
 	DiskReadBytes  int64
 	DiskWriteBytes int64
 	OOMKillCount   int64
@@ -26,6 +31,7 @@ type Usage struct {
 
 func (u *Usage) addCounters(other Usage) {
 	u.CPUTime += other.CPUTime
+	u.KernelCPUTime += other.KernelCPUTime
 	u.DiskReadBytes += other.DiskReadBytes
 	u.DiskWriteBytes += other.DiskWriteBytes
 }
@@ -78,7 +84,8 @@ func readProcessUsage(processID int) (Usage, error) {
 	// A kernel without task I/O accounting leaves these counters at zero.
 	diskCounters, _ := entry.IO()
 	return Usage{
-		CPUTime:        time.Duration(stat.CPUTime() * float64(time.Second)),
+		CPUTime:        time.Duration(stat.UTime+stat.STime) * clockTickDuration,
+		KernelCPUTime:  time.Duration(stat.STime) * clockTickDuration,
 		DiskReadBytes:  int64(diskCounters.ReadBytes),
 		DiskWriteBytes: int64(diskCounters.WriteBytes),
 		Memory:         cgroupstat.Memory{AnonymousBytes: int64(status.RssAnon), SharedMemoryBytes: int64(status.RssShmem)},
@@ -87,10 +94,33 @@ func readProcessUsage(processID int) (Usage, error) {
 
 func getExitedProcessUsage(state *os.ProcessState) Usage {
 	const blockSizeBytes = 512
-	usage := Usage{CPUTime: state.UserTime() + state.SystemTime()}
+	usage := Usage{CPUTime: state.UserTime() + state.SystemTime(), KernelCPUTime: state.SystemTime()}
 	if resourceUsage, ok := state.SysUsage().(*syscall.Rusage); ok {
 		usage.DiskReadBytes = resourceUsage.Inblock * blockSizeBytes
 		usage.DiskWriteBytes = resourceUsage.Oublock * blockSizeBytes
 	}
 	return usage
+}
+
+// ThreadStates counts the threads of a member at one moment.
+type ThreadStates struct {
+	// RunnableCount threads run, or wait for a core or for the CPU quota.
+	RunnableCount int
+	// UninterruptibleCount threads are blocked in the kernel, which is nearly always for the disk or for a page of its cache.
+	UninterruptibleCount int
+}
+
+// ReadThreadStates returns zeros if the member does not run, or the system has no /proc.
+func (m *Member) ReadThreadStates() (states ThreadStates) {
+	// A thread that exits between the two reads has no state.
+	threads, _ := procfs.AllThreads(m.GetProcessID())
+	for _, thread := range threads {
+		switch stat, _ := thread.Stat(); stat.State {
+		case "R":
+			states.RunnableCount++
+		case "D":
+			states.UninterruptibleCount++
+		}
+	}
+	return states
 }
