@@ -2,6 +2,8 @@ package main
 
 import (
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -25,6 +27,8 @@ func newServeCommand() *cobra.Command {
 	}
 	settings := config.Bind(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		// Log rotation and `systemctl kill` send SIGHUP to make a server reload. A member rereads its certificates by itself.
+		signal.Ignore(syscall.SIGHUP)
 		notices, err := settings.Resolve(command.Flags(), os.Environ())
 		if err != nil {
 			return err

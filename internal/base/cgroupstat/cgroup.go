@@ -74,6 +74,13 @@ func (c Cgroup) GetChild(name string) Cgroup {
 	return c
 }
 
+// iterateAncestors yields c, and then its visible ancestors.
+func (c Cgroup) iterateAncestors(yield func(Cgroup) bool) {
+	for yield(c) && c.Directory != c.mountPoint {
+		c.Directory = filepath.Dir(c.Directory)
+	}
+}
+
 // readInteger returns defaultValue if the file is missing or contains "max".
 func (c Cgroup) readInteger(fileName string, defaultValue int64) (int64, error) {
 	path := filepath.Join(c.Directory, fileName)

@@ -1,6 +1,7 @@
 package cgroupstat
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -94,4 +95,21 @@ func TestCgroupIsFoundBelowTheRootOfItsMount(t *testing.T) {
 	memberships[1].Path = "/docker"
 	_, err = findCgroup("memory", memberships, mounts)
 	require.ErrorContains(t, err, "not mounted")
+}
+
+func TestCPULimitIsTheLowestOfAllAncestors(t *testing.T) {
+	for name, test := range map[string]struct {
+		isUnified bool
+		files     map[string]string
+		coreCount float64
+	}{
+		"no limit":           {true, map[string]string{"slice/service/cpu.max": "max 100000"}, math.Inf(1)},
+		"parent":             {true, map[string]string{"slice/service/cpu.max": "400000 100000", "slice/cpu.max": "75000 50000"}, 1.5},
+		"v1 without a limit": {false, map[string]string{"slice/cpu.cfs_quota_us": "-1", "slice/cpu.cfs_period_us": "100000"}, math.Inf(1)},
+		"v1 parent":          {false, map[string]string{"slice/cpu.cfs_quota_us": "300000", "slice/cpu.cfs_period_us": "100000"}, 3},
+	} {
+		coreCount, err := newMockCgroup(t, test.isUnified, test.files).ReadCPULimit()
+		require.NoError(t, err, name)
+		require.Equal(t, test.coreCount, coreCount, name)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"os"
-	"path/filepath"
 )
 
 // NoLimit is the value of a limit that is not set.
@@ -26,7 +25,7 @@ func (l Limits) GetLowestBytes() int64 { return min(l.HardBytes, l.ThrottlingByt
 // ReadLimits returns the current limits that apply to the processes of c.
 func (c Cgroup) ReadLimits() (Limits, error) {
 	limits := Limits{HardBytes: NoLimit, ThrottlingBytes: NoLimit, Holder: c}
-	for ancestor := c; ; ancestor.Directory = filepath.Dir(ancestor.Directory) {
+	for ancestor := range c.iterateAncestors {
 		hardBytes, throttlingBytes, err := ancestor.readLimitFiles()
 		if err != nil {
 			return Limits{}, err
@@ -36,10 +35,8 @@ func (c Cgroup) ReadLimits() (Limits, error) {
 			limits.Holder = ancestor
 		}
 		limits.HardBytes, limits.ThrottlingBytes = min(limits.HardBytes, hardBytes), min(limits.ThrottlingBytes, throttlingBytes)
-		if ancestor.Directory == c.mountPoint {
-			return limits, nil
-		}
 	}
+	return limits, nil
 }
 
 func (c Cgroup) readLimitFiles() (hardBytes, throttlingBytes int64, err error) {

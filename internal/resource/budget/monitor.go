@@ -3,8 +3,6 @@ package budget
 import (
 	"context"
 	"log/slog"
-	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -21,14 +19,8 @@ const (
 	monitorInterval     = 200 * time.Millisecond
 	minMonitorInterval  = 20 * time.Millisecond
 	burstBytesPerSecond = 200 << 20
-	// Each thread that runs Go code has its own allocation caches, and idle ones
-	// cost CPU in wakeups, so their number follows the budget.
-	bytesPerThread     = 256 << 20
-	minimumThreadCount = 4
-	// Up to baseThreadCount, a thread needs only baseBytesPerThread. With fewer threads, the workers
-	// of one class of bulk work occupy them all, and the runtime polls the network only every 10 ms.
-	baseThreadCount    = 8
-	baseBytesPerThread = 64 << 20
+	// threadUpdateInterval is how often the CPU limits are read.
+	threadUpdateInterval = time.Second
 	// collectionInterval is how often a member collects garbage while memory is withheld,
 	// because it may allocate too little to learn that its live memory has shrunk.
 	collectionInterval = time.Second
@@ -36,24 +28,31 @@ const (
 	trimInterval = 2 * time.Second
 )
 
-// LimitRuntime sets a Go memory limit for the time before Enforce runs, in which the store opens.
+// LimitRuntime holds the process to totalBytes in the time before Enforce runs, in which the store opens and sizes its shards by the thread count.
 func LimitRuntime(totalBytes int64) {
 	debug.SetMemoryLimit(totalBytes * (processPercent - indexPercent) / 100)
+	newThreadLimiter().updateThreadCount(totalBytes)
+	_ = disableHugePages() // Enforce reports the error.
 }
 
 // Enforce holds the whole process to the plan until ctx ends. It sets the Go
 // memory limit, and because accounting can be wrong, it measures the real usage
 // and withholds memory from the ledger as that nears the budget. A process calls it once.
 func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prometheus.Registerer) {
-	if os.Getenv("GOMAXPROCS") == "" {
-		threadCount := max(minimumThreadCount, min(p.TotalBytes/baseBytesPerThread, baseThreadCount), p.TotalBytes/bytesPerThread)
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), int(threadCount)))
+	if err := disableHugePages(); err != nil {
+		logger.Warn("cannot turn transparent huge pages off, so released memory may stay charged to the cgroup", "error", err)
 	}
+	threads, threadUpdate := newThreadLimiter(), rate.Sometimes{Interval: threadUpdateInterval}
 	cgroup := newCgroupMonitor(logger, p.TotalBytes)
 	trim := rate.Sometimes{Interval: trimInterval}
 	recordMetrics := registerMonitorMetrics(registerer)
 	var state pressureState
 	for collectionTime := time.Now(); ; {
+		threadUpdate.Do(func() {
+			if threadCount, hasChanged := threads.updateThreadCount(p.TotalBytes); hasChanged {
+				logger.Info("changed the number of threads", "thread_count", threadCount)
+			}
+		})
 		usage, previous := measureProcess(), state
 		cgroupMemory, limits := cgroup.measureCgroup()
 		usage.cgroup, usage.deficitBytes = cgroupMemory, getDeficitBytes(p.TotalBytes, limits)
