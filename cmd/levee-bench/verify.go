@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"levee.example/levee/internal/bench/peerproxy"
 	"levee.example/levee/internal/bench/verify"
 	"levee.example/levee/internal/bench/verify/check"
 	"levee.example/levee/internal/bench/verify/history"
@@ -40,6 +41,7 @@ refusal, catch-up, compaction in mid-stream, snapshots and every fault. A failed
 keeps its history and the members' logs.`,
 		Example: `  levee-bench verify
   levee-bench verify --members 5 --duration 1h
+  levee-bench verify --members 5 --round-trips 30ms,50ms,70ms
   levee-bench verify --seed 7 --faults old-disk,partition
   levee-bench verify --etcd -- etcd
   levee-bench verify --endpoints test0:2379,test1:2379,test2:2379`,
@@ -50,6 +52,7 @@ keeps its history and the members' logs.`,
 	flags.IntVar(&options.Cluster.LearnerCount, "learners", 0, "number of learners to start")
 	flags.IntVar(&options.ExtraWriterCount, "extra-writers", 0, "number of additional clients that each change a small key up to 20 times per second")
 	flags.StringVar(&values.memoryBudget, "memory-budget", "128MiB", "each member's budget and cgroup limit")
+	flags.Var(&options.Cluster.Topology, "round-trips", peerproxy.TopologyUsage)
 	flags.BoolVar(&options.Cluster.IsEtcd, "etcd", false, "the server is etcd: use its flags, and omit the faults and checks that only Levee promises to pass")
 	flags.StringSliceVar(&options.Endpoints, "endpoints", nil, "check a running test cluster, which is COMPACTED, and inject no faults")
 	flags.StringSliceVar(&options.Faults, "faults", nil, "faults to inject (default all): "+strings.Join(verify.GetFaultNames(), ", "))
@@ -60,7 +63,7 @@ keeps its history and the members' logs.`,
 	flags.StringVar(&options.OutputDirectory, "output-directory", os.TempDir(), "where to create the run's directory")
 	flags.StringVar(&values.historyPath, "history", "", "check the history file of an earlier run instead of a cluster")
 	flags.BoolVar(&values.isJSON, "json", false, "print the report as JSON")
-	for _, name := range []string{"members", "learners", "memory-budget", "faults", "history"} {
+	for _, name := range []string{"members", "learners", "memory-budget", "round-trips", "faults", "history"} {
 		command.MarkFlagsMutuallyExclusive("endpoints", name)
 	}
 	// An etcd learner serves no writes or linearizable reads.

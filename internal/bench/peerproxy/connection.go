@@ -5,12 +5,15 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
 	chunkSizeBytes = 64 << 10
-	// queueChunkCount bounds the bytes that one direction of a connection holds.
-	queueChunkCount = 256
+	// One direction of a connection holds at most queueSizeBytes, in at most queueChunkCount reads.
+	queueSizeBytes  = 16 << 20
+	queueChunkCount = 4096
 )
 
 // connection is one proxied TCP connection.
@@ -21,8 +24,9 @@ type connection struct {
 
 // chunk is the result of one read. Empty data means that the stream has ended.
 type chunk struct {
-	data     []byte
-	readTime time.Time
+	data []byte
+	// arrivalTime is when the data reaches the other end of a healthy link.
+	arrivalTime time.Time
 }
 
 // serveConnection forwards source to its target until both directions end.
@@ -50,7 +54,7 @@ func (n *Network) serveConnection(source net.Conn, targetIndex int) {
 		n.mutex.Unlock()
 	}()
 
-	if n.waitForLink(ctx, current.link, chunk{readTime: time.Now()}) != nil {
+	if n.waitForLink(ctx, current.link, chunk{arrivalTime: time.Now()}) != nil {
 		return
 	}
 	target, err := new(net.Dialer).DialContext(ctx, "tcp", targetAddress)
@@ -69,28 +73,37 @@ func (n *Network) serveConnection(source net.Conn, targetIndex int) {
 // also limit the bandwidth. After a write error it discards the remaining
 // bytes, so that the other direction still delivers what it holds.
 func (n *Network) forwardBytes(ctx context.Context, link Link, reader, writer net.Conn) {
-	queue := make(chan chunk, queueChunkCount)
+	defer func() { _ = writer.Close() }()
+	timer, err := newPreciseTimer()
+	if err != nil {
+		return
+	}
+	defer func() { _ = timer.Close() }()
+	queue, queueBytes := make(chan chunk, queueChunkCount), semaphore.NewWeighted(queueSizeBytes)
 	n.goroutines.Go(func() {
 		defer close(queue)
-		buffer := make([]byte, chunkSizeBytes)
+		buffer, delay := make([]byte, chunkSizeBytes), n.topology.GetRoundTrip(link.From, link.To)/2
 		for {
-			sizeBytes, _ := reader.Read(buffer) // A TCP read returns either data or an error.
-			queue <- chunk{data: append([]byte(nil), buffer[:sizeBytes]...), readTime: time.Now()}
+			sizeBytes, _ := reader.Read(buffer)                            // A TCP read returns either data or an error.
+			_ = queueBytes.Acquire(context.Background(), int64(sizeBytes)) // The loop below drains the queue.
+			queue <- chunk{data: append([]byte(nil), buffer[:sizeBytes]...), arrivalTime: time.Now().Add(delay)}
 			if sizeBytes == 0 {
 				return
 			}
 		}
 	})
-	var err error
 	for next := range queue {
+		if err == nil {
+			err = timer.sleepUntil(next.arrivalTime)
+		}
 		if err == nil {
 			err = n.waitForLink(ctx, link, next)
 		}
 		if err == nil {
 			_, err = writer.Write(next.data)
 		}
+		queueBytes.Release(int64(len(next.data)))
 	}
-	_ = writer.Close()
 }
 
 // waitForLink returns when the link's condition lets the chunk pass.
@@ -99,7 +112,7 @@ func (n *Network) waitForLink(ctx context.Context, link Link, next chunk) error 
 		state := n.getLinkState(link)
 		var ready <-chan time.Time
 		if !state.IsBlocked {
-			wait := max(time.Until(next.readTime.Add(state.Delay)), state.limiter.ReserveN(time.Now(), len(next.data)).Delay())
+			wait := max(time.Until(next.arrivalTime.Add(state.Delay)), state.limiter.ReserveN(time.Now(), len(next.data)).Delay())
 			if wait <= 0 {
 				return ctx.Err()
 			}

@@ -28,7 +28,7 @@ type Condition struct {
 	// drops packets. Held bytes arrive when the link is unblocked, even if their
 	// sender has exited, unless ResetConnections discards them first.
 	IsBlocked bool
-	// Delay is added to each direction.
+	// Delay is added to each direction, beyond that of the Topology.
 	Delay time.Duration
 	// BytesPerSecond is shared by the link's connections. Zero is unlimited.
 	BytesPerSecond int
@@ -44,9 +44,11 @@ type linkState struct {
 // Network is the set of proxies of one cluster. It is safe for concurrent use.
 type Network struct {
 	getProcessID func(memberIndex int) int
-	ctx          context.Context
-	cancel       context.CancelFunc
-	goroutines   sync.WaitGroup
+	// topology applies beside every Condition, and outlasts Heal.
+	topology   Topology
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
 
 	mutex       sync.Mutex
 	listeners   map[int]net.Listener // By member index.

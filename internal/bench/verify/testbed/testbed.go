@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -34,6 +33,8 @@ type Options struct {
 	MemoryBudgetBytes int64
 	// Arguments follow the testbed's own flags, and so override them.
 	Arguments []string
+	// Topology delays the peer links for the whole run.
+	Topology peerproxy.Topology
 }
 
 // Testbed is a running cluster. Its methods are safe for concurrent use. Kill
@@ -42,7 +43,8 @@ type Testbed struct {
 	*localcluster.Cluster
 	Network *peerproxy.Network
 
-	options Options
+	options     Options
+	insertProxy func(*localcluster.Member) error
 	// membersByIndex maps a member's index to its *localcluster.Member.
 	membersByIndex sync.Map
 	// learners changes only in Start, StartNewCluster and GrowCluster, which must not run beside a fault.
@@ -65,12 +67,7 @@ func getServerArguments(options Options) []string {
 // Start starts the members and waits until they serve. The caller must call Close.
 func Start(ctx context.Context, options Options) (*Testbed, error) {
 	t := &Testbed{options: options}
-	t.Network = peerproxy.NewNetwork(func(memberIndex int) int {
-		if member, isPresent := t.membersByIndex.Load(memberIndex); isPresent {
-			return member.(*localcluster.Member).GetProcessID()
-		}
-		return 0
-	})
+	t.Network, t.insertProxy = peerproxy.NewClusterNetwork(options.Topology)
 	clusterOptions := localcluster.Options{
 		Command:         options.Command,
 		MemberCount:     options.MemberCount,
@@ -116,14 +113,9 @@ func (t *Testbed) GetVoters() []*localcluster.Member {
 }
 
 func (t *Testbed) configureMember(member *localcluster.Member) error {
-	address, err := t.Network.AddMember(member.Index, strings.TrimPrefix(member.ListenPeerURL, "http://"))
-	if err != nil {
-		return err
-	}
-	member.AdvertisePeerURL = "http://" + address
 	t.membersByIndex.Store(member.Index, member)
-	if t.options.IsEtcd {
-		return nil
+	if err := t.insertProxy(member); err != nil || t.options.IsEtcd {
+		return err
 	}
 	SetArguments(member)
 	return os.MkdirAll(getWitnessDirectory(member), 0o700)
