@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -244,33 +242,15 @@ func (s *session) startProfiles(ctx context.Context) (waitForProfiles func() err
 	var group errgroup.Group
 	if s.ProfileDirectory != "" && s.members != nil && s.rowName != restartRowName {
 		for _, member := range s.members.GetMembers() {
-			url := fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", member.ClientURL, max(1, s.RowDuration/time.Second))
+			// Only the rows with Auth need the user.
+			url := strings.Replace(member.ClientURL, "://", "://"+rootUser+":"+userPassword+"@", 1)
 			fileName := fmt.Sprintf("%s-%s-%s-run%d-%s.pprof", s.side, s.dataSet, s.rowName, s.index+1, member.Name)
-			group.Go(func() error { return downloadFile(ctx, url, filepath.Join(s.ProfileDirectory, fileName)) })
+			group.Go(func() error {
+				return clients.SaveCPUProfile(ctx, http.DefaultClient, url, s.RowDuration, filepath.Join(s.ProfileDirectory, fileName))
+			})
 		}
 	}
 	return group.Wait
-}
-
-func downloadFile(ctx context.Context, url, path string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	request.SetBasicAuth(rootUser, userPassword) // Only the rows with Auth need it.
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: %s", url, response.Status)
-	}
-	content, err := io.ReadAll(response.Body)
-	if err != nil {
-		return err
-	}
-	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, content, 0o644))
 }
 
 // writeCycle repeats a fixed sequence of unconditional Puts. It is safe for concurrent use.
