@@ -41,7 +41,7 @@ the lookups again; [growth.md](growth.md) has the packed level that followed.
 
 ## Five members on 32 cores
 
-[operations.md](../docs/operations.md#catch-up-time) has the results. Both pauses, the joins and the slow disk met their targets in their
+[measurements.md](../docs/internals/measurements.md#catch-up-time-of-a-member) has the results. Both pauses, the joins and the slow disk met their targets in their
 first run alone on the machine. The peers' peak memory was 913 to 931 MiB in the first half of the pause, 974 to 986 in the second,
 and 934 to 985 in the catch-up. The samples in between stayed mostly between 850 and 930 MiB, with a slight rise once physical compaction ran at
 its full rate. With the small retention limit the peaks were about the same, so the retained log is not the cause.

@@ -37,7 +37,7 @@ Now each such sample ends the pending renewals and starts a new context.
 
 ## Result
 
-`levee-bench availability` at commit 9dbd1c8, three runs alternating with etcd, on four cores that also ran a simulation at the lowest priority. The [manual](../docs/operations.md#what-clients-see-of-a-fault) has the worst of each.
+`levee-bench availability` at commit 9dbd1c8, three runs alternating with etcd, on four cores that also ran a simulation at the lowest priority. The [manual](../docs/internals/measurements.md#what-clients-see-of-a-fault) has the worst of each.
 Before is one run on three cores. etcd ran with the testbed's `--snapshot-count=500`.
 
 | Fault | Failed writes before | After | Expired leases before | After | Write gaps after, s | etcd's gaps, s |

@@ -44,7 +44,7 @@ catch-up after an outage at its end. A time inside an outage is an error, becaus
 
 ## Lag and cost
 
-The storm is in [the manual](../docs/backup.md#time-and-memory): 15,000 writes/s on one member, with everything on four cores. The runs alternated, and all but the first shared
+The storm is in [the manual](../docs/internals/measurements.md#backup-and-restore): 15,000 writes/s on one member, with everything on four cores. The runs alternated, and all but the first shared
 the machine with a full test run. The age was sampled about every 0.3 s. Each run with the backup started with 4 s, until its first snapshot was stored.
 
 | Run | Backup | Storm time | Write p99 in the storm | Highest age | The command's CPU time |

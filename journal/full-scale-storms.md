@@ -188,7 +188,7 @@ three alternating runs. "Many" is `--conns 100 --clients 1000`, and Puts have `-
 
 ## Operations of release 0.1.0 beside etcd
 
-Recorded at 073c9fb with `compare --duration 2s`, on 32 cores. Medians of three alternating runs; [the manual](../docs/performance.md#method) has the method.
+Recorded at 073c9fb with `compare --duration 2s`, on 32 cores. Medians of three alternating runs; [the manual](../docs/internals/benchmarks.md#the-comparison-of-operations) has the method.
 
 ### 20,000 objects of 256 bytes
 

@@ -98,7 +98,7 @@ objects after its start time, which made the first writes a second late.
 | 200 million objects | 10 million heartbeat keys miss the Writer's cache: 0.7 cores, and up to 12,000 reads/s in a 10 GB index. Pebble's table metadata grows outside any limit | A latest-version row with one block read per lookup, and larger tables |
 | | A merge rewrites up to 260 GB, and needs that much free space | Runs split by key range |
 | | A snapshot takes about 4 minutes at 10 Gbit/s | Nothing new: the log after it is about 2 GB |
-| 30,000 controllers | 46 TB take 85 minutes at 9 GB/s, and 6,000 streams a member leave little for a failure | [Read replicas](../docs/sizing.md#read-replicas): 20 at 25 Gbit/s send it in 12 minutes |
+| 30,000 controllers | 46 TB take 85 minutes at 9 GB/s, and 6,000 streams a member leave little for a failure | [Read replicas](../docs/internals/measurements.md#read-replicas): 20 at 25 Gbit/s send it in 12 minutes |
 | Objects of 150 kB | 180 MB/s of log, 54 GB of history, and 34 GB/s of events | Fewer object writes. No cache of 2 GiB helps |
 | 50 MiB | It is below the minimum of 128 MiB, and the pools admit a few hundred streams | Fewer clients |
 | 50 minutes of history | A 5 GB index and 24 GB of log; lists step over ten times as many old rows | The versions of a hot key packed in one row |

@@ -55,7 +55,7 @@ One watch thus gained about 6,000 revisions per second, fewer than the 7,000 wri
 
 ## The write pause
 
-All processes shared four cores of a loaded machine. The method is in [the manual](../docs/migration.md#time-and-memory).
+All processes shared four cores of a loaded machine. The method is in [the manual](../docs/internals/measurements.md#migration).
 
 | Change | Setting | Before | After |
 |---|---|---|---|

@@ -11,7 +11,7 @@ The verdicts come from reading the manual beside the named tests and reports.
 | A stream ends with the compacted error unless it had been sent | `range-consistency` in [guarantees.md](../docs/guarantees.md#promises) |
 | A watch gets fragments only on request | [watches.md](../docs/watches.md#eviction): an oversized revision cancels the watch instead |
 | After the faults, no member exits or is reported as diverged | `recovery` and `convergence`, which `levee-bench verify` checks |
-| Later pages wait for no slot, slow clients delay no short list, and only an empty result has a chunk without keys | [lists.md](../docs/lists.md#how-a-range-is-served) |
+| Later pages wait for no slot, slow clients delay no short list, and only an empty result has a chunk without keys | [lists.md](../docs/internals/lists.md#how-a-range-is-served) |
 
 ## Open, with a test
 

@@ -118,7 +118,7 @@ These runs continued some seeds in new processes, on 12 shared cores. None had a
 
 The 84.2% were in round 138, which once reached 97%. As the first round of a process it reached 71 to 73% in four runs, so the preceding rounds matter.
 
-The seven runs of the [manual](../docs/guarantees.md#random-overload), at commit b6697a1:
+The seven runs of the [manual](../docs/internals/overload.md#random-overload), at commit b6697a1:
 
 | Budget | `--seed` | Peak memory | Unaccounted memory above its limit | Gaps above 10 s (longest) | Rounds with failed health checks |
 |---|---|---|---|---|---|
@@ -159,7 +159,7 @@ The members' logs were deleted with the run, so the alarm was not observed. It w
 | Step | Observation |
 |---|---|
 | The disk is full | All five members are Low, and `NOSPACE` is raised. Puts fail. Reads, a delete and `/readyz` succeed |
-| Space returns | All are Available at the first check, 1 s later. The alarm stays, as [documented](../docs/space.md#recovery), and the load makes no progress for the next 55 s |
+| Space returns | All are Available at the first check, 1 s later. The alarm stays, as [documented](../docs/recovery.md#writes-fail-with-database-space-exceeded), and the load makes no progress for the next 55 s |
 | `etcdctl alarm disarm` | The next Put succeeds. The round completes without a wrong answer, and fails only for its service gap |
 | No disarm, with a shorter `--timeout` | `start the random clients: Start: context deadline exceeded`, as in the original run |
 | The disk is not filled | The round is valid |

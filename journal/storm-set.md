@@ -1,7 +1,7 @@
 # The storm set
 
 Levee was tuned on one storm, and was far slower on storms that differ from it a little. So a change is now judged on nine, which
-[docs/benchmarks.md](../docs/benchmarks.md#the-storm-set) defines. All figures are from a 32-core virtual machine. Except at full scale, other programs
+[docs/internals/benchmarks.md](../docs/internals/benchmarks.md#the-storm-set) defines. All figures are from a 32-core virtual machine. Except at full scale, other programs
 used 4 to 23 of its cores, and each figure is from one run.
 
 ## Who failed the writes with stock controllers?

@@ -1,6 +1,6 @@
 # Memory exceeds its plan on saturated cores
 
-- **Found by** the [runs of one hour](../../docs/guarantees.md#random-overload) at b6697a1, with about one core for each member and its clients.
+- **Found by** the [runs of one hour](../../docs/internals/overload.md#random-overload) at b6697a1, with about one core for each member and its clients.
 - **Symptom.** 85.3% of the budget in round 1000133 of seed 5674745873452192445 and in round 1000059 of 18262243651182422655. Live memory exceeded the ledger by more than its limit in
   rounds 20 and 1000033 of that seed, 17 and 21 of 41085502, and 1000037 of 41085503. No member exited or exceeded its budget.
 - **Cause of the excess over the ledger.** In the one round that repeated it, [an error of measurement](unaccounted-memory-across-scrape-gap.md).

@@ -1,5 +1,5 @@
 // Package differential sends the same seeded calls to etcd and to Levee over raw
-// gRPC, and fails on any difference that docs/compatibility.md does not list.
+// gRPC, and fails on any difference that docs/internals/differences.md does not list.
 //
 // The etcd binary is $LEVEE_TEST_ETCD, or else bin/etcd, or else etcd in PATH.
 package differential

@@ -13,7 +13,7 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// Each rule in this file removes a difference that docs/compatibility.md lists.
+// Each rule in this file removes a difference that docs/internals/differences.md lists.
 
 // maxTTLErrorSeconds covers the duration of a run, and the extension by a new leader.
 const maxTTLErrorSeconds = 3600

@@ -18,7 +18,7 @@ import (
 	"levee.example/levee/internal/transfer/changes"
 )
 
-// These flags scale TestCutoverUnderLoad for the figures in docs/migration.md.
+// These flags scale TestCutoverUnderLoad for the figures in docs/internals/measurements.md.
 var (
 	memberCount     = flag.Int("member-count", 1, "members of each cluster")
 	keyCount        = flag.Int("key-count", 1000, "keys that the source has before the migration")

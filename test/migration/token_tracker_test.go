@@ -44,7 +44,7 @@ func (k *tokenTracker) getDialOptions() []grpc.DialOption {
 	return []grpc.DialOption{grpc.WithChainUnaryInterceptor(recordLogin), grpc.WithChainStreamInterceptor(trackStream)}
 }
 
-// isRefusalOfStandbyToken reports whether err, which may be nil, is the README's known issue of a watch with the standby's token.
+// isRefusalOfStandbyToken reports whether err, which may be nil, is the known issue of a watch with the standby's token.
 func (k *tokenTracker) isRefusalOfStandbyToken(err error) bool {
 	issuerID := k.issuerID.Load()
 	return err != nil && strings.Contains(err.Error(), rpctypes.ErrInvalidAuthToken.Error()) && issuerID != 0 && issuerID != k.sourceID && k.responderID.Load() == k.sourceID

@@ -174,7 +174,7 @@ func (w *workload) requireData() {
 	}
 }
 
-// requireRecovery runs the steps of docs/space.md that follow the deletion. The compaction waits for one member only.
+// requireRecovery runs the steps of docs/recovery.md that follow the deletion. The compaction waits for one member only.
 func (w *workload) requireRecovery() {
 	w.requireData()
 	w.writer.compactPhysically()

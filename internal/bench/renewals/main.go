@@ -1,5 +1,5 @@
 // Command renewals counts the leases that a clientv3 connection loses while it carries other load.
-// It starts one member of Levee or etcd for one scenario. docs/leases.md has the results.
+// It starts one member of Levee or etcd for one scenario. journal/input-pacing.md has the results.
 package main
 
 import (

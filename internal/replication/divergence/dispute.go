@@ -8,7 +8,7 @@ import (
 
 // ErrSuspended is the reason why a member answers no client during a dispute.
 var ErrSuspended = fmt.Errorf("this member does not serve, because %w: start the stopped voters with their data, "+
-	"or see \"A diverged member\" in docs/operations.md", ErrDisputed)
+	"or see \"A diverged member\" in docs/recovery.md", ErrDisputed)
 
 // Storage is the part of the data directory and of the store that a Checker uses.
 type Storage interface {

@@ -68,7 +68,7 @@ type StoredPrefix struct {
 	SizeBytes int64  `json:"bytes"`
 }
 
-// Report is one member's answer to a Query. Its strings are printable ASCII. docs/monitoring.md documents its JSON form.
+// Report is one member's answer to a Query. Its strings are printable ASCII. docs/internals/monitoring.md documents its JSON form.
 type Report struct {
 	DurationSeconds float64        `json:"duration_seconds"`
 	Clients         []*ClientUsage `json:"clients,omitempty"`

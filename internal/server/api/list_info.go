@@ -9,7 +9,7 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// listInfoKey is the metadata that lets a client continue a RangeStream on another member. See docs/client.md.
+// listInfoKey is the metadata that lets a client continue a RangeStream on another member. See docs/internals/client.md.
 const listInfoKey = "levee-list-info"
 
 // infoOnlyKey is the metadata with which a RangeStream requests only its header. It precedes a resumed watch, and costs no more than that.

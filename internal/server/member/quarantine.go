@@ -31,7 +31,7 @@ func (m *Member) checkOtherCopies(identity protocol.Identity) error {
 	}, identity)
 	if errors.Is(err, consensus.ErrOtherCopiesUnconfirmed) {
 		return fmt.Errorf("the data is left in place: %w. Start the other voters. If a majority has this error, keep all data directories, "+
-			"and see \"After losing a majority\" in docs/operations.md", err)
+			"and see \"After losing a majority\" in docs/recovery.md", err)
 	}
 	return err
 }

@@ -13,7 +13,7 @@ const (
 	RoleUnreachable Role = "unreachable"
 )
 
-// Member is one row of `levee status`. Its JSON form is documented in docs/monitoring.md.
+// Member is one row of `levee status`. Its JSON form is documented in docs/internals/monitoring.md.
 type Member struct {
 	// ID and Name are empty for an endpoint that has reported no ID and is no member's client URL.
 	ID       string `json:"id"`

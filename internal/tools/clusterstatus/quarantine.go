@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// quarantineRecoverySteps are those of docs/operations.md.
+// quarantineRecoverySteps are those of docs/internals/earlier-releases.md.
 const quarantineRecoverySteps = `That data may be the only copy of acknowledged writes, and release 0.4.0 could set intact data aside.
 If the cluster has had no leader since, do this before --force-new-cluster or a restore:
 1. Stop all members, and copy their data directories.

@@ -1,4 +1,4 @@
-// Package expectedfailure runs the tests of open bugs. README.md lists those bugs.
+// Package expectedfailure runs the tests of open bugs. docs/known-issues.md is the index of those bugs.
 //
 // A failure of a testing.T cannot be undone, so the case runs in a child process of the test binary.
 package expectedfailure

@@ -18,7 +18,7 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// listInfoKey is the metadata of a RangeStream that has the history ID. See docs/client.md.
+// listInfoKey is the metadata of a RangeStream that has the history ID. See docs/internals/client.md.
 const listInfoKey = "levee-list-info"
 
 var (

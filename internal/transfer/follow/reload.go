@@ -21,7 +21,7 @@ import (
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 )
 
-// quotaOverheadBytes is what a target's quota counts for a version besides its key and its compressed value. See docs/space.md.
+// quotaOverheadBytes is what a target's quota counts for a version besides its key and its compressed value. See docs/internals/space.md.
 const quotaOverheadBytes = 32
 
 // errSnapshotOutdated reports a snapshot that precedes what the target has loaded.

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// diskMarginBytes is the free space that a member needs to accept Puts. It is smaller on a small file system. See docs/space.md.
+	// diskMarginBytes is the free space that a member needs to accept Puts. It is smaller on a small file system. See docs/internals/space.md.
 	diskMarginBytes = 320 << 20
 	// stagedValueCopyCount is the copies of a staged value besides that in the log: its record, its inline row, and the output of a compaction of the index.
 	stagedValueCopyCount = 3
@@ -26,7 +26,7 @@ const (
 	maxDiskBytesPerFileByte = 8
 )
 
-// estimateDiskBytes returns what an event takes in the log, the index and the reserve, if no key compresses. See docs/space.md.
+// estimateDiskBytes returns what an event takes in the log, the index and the reserve, if no key compresses. See docs/internals/space.md.
 func estimateDiskBytes(key []byte, lease mvcc.LeaseID, encodedValueBytes int) int64 {
 	// The index rows of a version are about as large as those of its tombstone.
 	indexBytes := mvcc.GetDeletionSizeBytes(key, lease)
