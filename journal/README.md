@@ -35,7 +35,7 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [What the fault model excludes](fault-model.md)
 - [A full member replaces its data by a snapshot](data-replacement.md)
 - [A restore is told which cluster it replaces](explicit-replacement.md)
-- [Peers must support format 3](minimum-peer-format.md)
+- [Peers and commands need format 5](minimum-peer-format.md)
 - [One health score replaces eight transfer rules](leadership-score.md)
 - [A silent leader is replaced after 250 ms](fast-failover.md)
 - [Following a live cluster](live-migration.md)

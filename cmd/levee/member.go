@@ -2,36 +2,26 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
-	"regexp"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 
-	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/server/api"
 )
 
 const (
 	declareLostTimeout = api.LostMembersTimeout + 10*time.Second
-	memberListTimeout  = 10 * time.Second
 	maxErrorBodyBytes  = 64 << 10
 	declareLostRisk    = "If the data directory of a remaining voter was replaced by an older copy, the writes that\n" +
 		"only the lost voters still have are gone. The lost voters' data directories can never rejoin."
 )
-
-var redundantRemovalPattern = regexp.MustCompile(`remove member [0-9a-f]+: .*member not found`)
 
 func newMemberCommand() *cobra.Command {
 	command := &cobra.Command{Use: "member", Short: "Change members without a leader", Example: "  levee member declare-lost c --yes"}
@@ -64,7 +54,7 @@ Name every voter that is not running. The others must be a majority, and have th
 		query := url.Values{api.LostMemberParameter: namesOrIDs}.Encode()
 		for _, endpoint := range endpoints {
 			endpointErr := sendDeclaration(command, client, endpoint+api.LostMembersPath+"?"+query)
-			if endpointErr == nil || wasRemovedByLeader(command.Context(), connection, endpoint, namesOrIDs, endpointErr) {
+			if endpointErr == nil {
 				_, err := fmt.Fprintf(command.OutOrStdout(), "Removed %s. The cluster serves.\n", strings.Join(namesOrIDs, ", "))
 				return err
 			}
@@ -73,28 +63,6 @@ Name every voter that is not running. The others must be a majority, and have th
 		return err
 	}
 	return command
-}
-
-// wasRemovedByLeader reports whether declarationErr only means that the new leader has removed the members before endpoint, which runs release 0.4.0, could.
-func wasRemovedByLeader(ctx context.Context, connection *connectionFlags, endpoint string, namesOrIDs []string, declarationErr error) bool {
-	if !redundantRemovalPattern.MatchString(declarationErr.Error()) {
-		return false
-	}
-	cluster, err := connection.resolveCluster()
-	if err != nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, memberListTimeout)
-	defer cancel()
-	client, err := clientv3.New(clientv3.Config{Context: ctx, Endpoints: []string{endpoint}, TLS: cluster.TLS, Username: cluster.User, Password: cluster.Password, Logger: zap.NewNop()})
-	if err != nil {
-		return false
-	}
-	defer func() { _ = client.Close() }()
-	list, err := client.MemberList(ctx)
-	return err == nil && !slices.ContainsFunc(list.Members, func(member *pb.Member) bool {
-		return slices.Contains(namesOrIDs, member.Name) || slices.Contains(namesOrIDs, consensus.NodeID(member.ID).String())
-	})
 }
 
 func sendDeclaration(command *cobra.Command, client *http.Client, requestURL string) error {

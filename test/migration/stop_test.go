@@ -236,12 +236,11 @@ func TestChangeOfTheCutoversPasswordJustBeforeAGracefulStopIsNotLost(t *testing.
 	require.Error(t, cutover.waitForExit())
 }
 
-func TestCutoverRefusesASourceOfAnEarlierRelease(t *testing.T) {
+func TestMigrateRefusesAClusterOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
-	source, target := startProcessCluster(t, "levee-0.4.0", 1), membertest.StartCluster(t, 1)[0]
-	commands := newMigrator(t, membertest.BuildBinary(t), source.endpoints, []string{target.ClientURL})
-	require.Error(t, commands.startUntil("a cutover needs release 0.5.0", "cutover").waitForExit())
-	commands.startUntil("following the source")
+	earlier, current := startProcessCluster(t, "levee-0.4.0", 1).endpoints, []string{membertest.StartCluster(t, 1)[0].ClientURL}
+	require.Error(t, newMigrator(t, membertest.BuildBinary(t), earlier, current).startUntil("release 0.5.0 or later").waitForExit())
+	require.Error(t, newMigrator(t, membertest.BuildBinary(t), current, earlier).startUntil("release 0.5.0 or later").waitForExit())
 }
 
 func TestFollowerChecksTheSourceWhileACutoverIsPaused(t *testing.T) {

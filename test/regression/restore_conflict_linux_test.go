@@ -81,17 +81,3 @@ func TestRestoreSuspendsItselfForAClusterThatItCannotSuspend(t *testing.T) {
 		})
 	}
 }
-
-func TestEarlierReleasesCallForALearnerSuspendsNoRestore(t *testing.T) {
-	runForEachEarlierRelease(t, func(t *testing.T, releasedBinaryName string) {
-		s := startUpgradeScenario(t, releasedBinaryName, 1)
-		restored, former := s.GetLearners()[0], s.GetVoters()
-		s.restoreAlone(restored)
-		require.NoError(t, s.StartMembers(former...))
-		s.putKey(former[0], "former")
-		// A process logs its first refusal after three election timeouts of dialing.
-		s.waitUntil("a former voter is refused", func() bool { return strings.Contains(former[0].ReadLogTail(), "cluster ID mismatch") })
-		output, err := s.runLevee("status", "--endpoints", restored.ClientURL)
-		require.NoError(t, err, output)
-	})
-}

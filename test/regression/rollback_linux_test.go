@@ -18,14 +18,7 @@ import (
 
 // The test follows the rollback in docs/operations.md. The members keep the witnesses and cluster records of the current release.
 func TestRollbackAfterAnUpgradeReusesNoRevision(t *testing.T) {
-	t.Parallel()
-	for binaryName := range rollingUpgradeFormats {
-		t.Run(binaryName, func(t *testing.T) { checkRollback(t, binaryName) })
-	}
-}
-
-func checkRollback(t *testing.T, releasedBinaryName string) {
-	s := startUpgradeScenario(t, releasedBinaryName, 0)
+	s := startUpgradeScenario(t, previousBinaryName, 0)
 	members := s.GetMembers()
 	runReleasedBinary := func(arguments ...string) {
 		output, err := exec.CommandContext(s.newContext(), s.releasedBinary, arguments...).CombinedOutput()

@@ -21,12 +21,9 @@ const (
 	formatVersionMetric = "levee_cluster_format_version"
 	// revisionsPerUpgradeStep is the number of writes that each mix of binaries must commit.
 	revisionsPerUpgradeStep = 300
-	// previousBinaryName is the oldest release from which a rolling upgrade starts. It has version.MinPeerFormat.
-	previousBinaryName = "levee-0.3.0"
+	// previousBinaryName is the release from which a rolling upgrade starts. It has version.MinPeerFormat.
+	previousBinaryName = "levee-0.5.0"
 )
-
-// rollingUpgradeFormats maps the binary of each release from which a rolling upgrade can start to its format version.
-var rollingUpgradeFormats = map[string]version.Format{previousBinaryName: version.MinPeerFormat, "levee-0.4.0": version.Format4, "levee-0.5.0": version.Format5}
 
 // upgradeScenario is a cluster that the released binary has founded.
 type upgradeScenario struct {
@@ -37,7 +34,7 @@ type upgradeScenario struct {
 // runForEachEarlierRelease runs test once for the binary of each release before previousBinaryName.
 func runForEachEarlierRelease(t *testing.T, test func(t *testing.T, releasedBinaryName string)) {
 	t.Parallel()
-	for _, name := range []string{"levee-0.1.0", "levee-0.2.0"} {
+	for _, name := range []string{"levee-0.1.0", "levee-0.2.0", "levee-0.3.0", "levee-0.4.0"} {
 		t.Run(name, func(t *testing.T) { test(t, name) })
 	}
 }
@@ -75,14 +72,7 @@ func (s *upgradeScenario) waitForUpgrade() {
 }
 
 func TestRollingUpgradeFromReleaseUnderLoad(t *testing.T) {
-	t.Parallel()
-	for binaryName, format := range rollingUpgradeFormats {
-		t.Run(binaryName, func(t *testing.T) { checkRollingUpgradeUnderLoad(t, binaryName, format) })
-	}
-}
-
-func checkRollingUpgradeUnderLoad(t *testing.T, releasedBinaryName string, releasedFormat version.Format) {
-	s := startUpgradeScenario(t, releasedBinaryName, 1)
+	s := startUpgradeScenario(t, previousBinaryName, 1)
 	voters, learner := s.GetVoters(), s.GetLearners()[0]
 	workload := verify.StartWorkload(t.Context(), s.Session, 1)
 	waitForWrites := func() {
@@ -106,7 +96,7 @@ func checkRollingUpgradeUnderLoad(t *testing.T, releasedBinaryName string, relea
 		require.NoError(t, s.MoveLeader(s.newContext(), step.leader))
 		waitForWrites()
 	}
-	require.EqualValues(t, releasedFormat, s.readMetric(voters[0], formatVersionMetric), "the learner still runs the released binary")
+	require.EqualValues(t, version.MinPeerFormat, s.readMetric(voters[0], formatVersionMetric), "the learner still runs the released binary")
 
 	s.replaceBinary(learner, s.currentBinary)
 	waitForWrites()
@@ -130,15 +120,11 @@ func (s *upgradeScenario) transferSnapshot(sender, receiver *localcluster.Member
 func TestSnapshotsCrossReleasesDuringUpgrade(t *testing.T) {
 	s := startUpgradeScenario(t, previousBinaryName, 0)
 	upgraded, released := s.GetMembers()[0], s.GetMembers()[1]
-	// A store that has never had a key needs no comparison.
-	s.putKey(upgraded, "earlier")
 	s.replaceBinary(upgraded, s.currentBinary)
 	revision := s.putKey(upgraded, "key")
 	for _, transfer := range []struct{ sender, receiver *localcluster.Member }{{upgraded, released}, {released, upgraded}} {
 		s.transferSnapshot(transfer.sender, transfer.receiver)
-		require.NotEmpty(t, s.findFiles(transfer.receiver, "generation-*/store/uncompared"))
 	}
-	require.NotEmpty(t, s.findFiles(upgraded, "generation-*/uncompared-copy"), "a copy must have no vote in the comparison of contents")
 	s.requireKeyEverywhere(revision)
 }
 
@@ -159,7 +145,7 @@ func TestReleasedBinaryIsRefusedAfterUpgrade(t *testing.T) {
 		member.ExtraEnvironment = nil
 		require.NoError(t, member.Start())
 		s.waitUntil("the released binary exits", func() bool { return !member.IsRunning() })
-		require.Regexp(t, fmt.Sprintf(`has format version "?[3-%d]`, version.MaxFormat), member.GetExitError())
+		require.Regexp(t, fmt.Sprintf(`has format version "?%d`, version.MaxFormat), member.GetExitError())
 		member.ExtraEnvironment = environment
 	}
 	// Without the third member, the two serve only if they have kept their data and their witnesses.
@@ -185,20 +171,9 @@ func TestEarlierReleaseIsUpgradedOnlyWithAllMembersStopped(t *testing.T) {
 		s.replaceBinary(members[0], s.currentBinary)
 		s.waitUntil("the upgraded member names the upgrade steps", func() bool {
 			response, err := members[0].GetStatus(s.newContext())
-			return err == nil && strings.Contains(strings.Join(response.Errors, ""), "A rolling upgrade starts from release 0.3.0")
+			return err == nil && strings.Contains(strings.Join(response.Errors, ""), "A rolling upgrade starts from release 0.5.0")
 		})
 		s.putKey(members[1], "during")
-		// The start has migrated the files. The earlier release refuses them, and the next step of the upgrade reads them.
-		require.NoError(t, s.StopMembers(s.newContext(), members[0]))
-		members[0].ExtraEnvironment = nil
-		require.NoError(t, members[0].Start())
-		s.waitUntil("the released binary exits", func() bool { return !members[0].IsRunning() })
-		require.ErrorContains(t, members[0].GetExitError(), "format version 3")
-		members[0].ExtraEnvironment = []string{"MEMBER_BINARY=" + filepath.Join(filepath.Dir(s.releasedBinary), previousBinaryName)}
-		require.NoError(t, s.StartMembers(members[0]))
-		require.NoError(t, s.WaitUntilReady(s.newContext()))
-		require.Empty(t, s.findFiles(members[0], "corrupt-*"))
-		s.requireKeyEverywhere(revision)
 
 		require.NoError(t, s.KillMembers(members...))
 		for _, member := range members {
@@ -209,6 +184,10 @@ func TestEarlierReleaseIsUpgradedOnlyWithAllMembersStopped(t *testing.T) {
 		require.NoError(t, s.StartMembers(members[2]))
 		require.NoError(t, s.WaitUntilReady(s.newContext()))
 		s.waitForUpgrade()
+		s.transferSnapshot(members[0], members[1])
+		for _, member := range members {
+			require.Empty(t, s.findFiles(member, "corrupt-*"))
+		}
 		s.requireKeyEverywhere(revision)
 	})
 }

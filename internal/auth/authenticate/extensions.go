@@ -84,7 +84,7 @@ func (a *Authenticator) HandleExtensionCall(_ context.Context, encoded []byte) (
 	return json.Marshal(response)
 }
 
-// ShareExtensions exchanges extensions with the leader while isAuthEnabled, until ctx ends. A leader before release 0.5.0 refuses the calls.
+// ShareExtensions exchanges extensions with the leader while isAuthEnabled, until ctx ends.
 func (a *Authenticator) ShareExtensions(ctx context.Context, isAuthEnabled func() bool, callLeader func(context.Context, []byte) ([]byte, error)) {
 	var progress exchangeProgress
 	for a.options.Tokens.getIdleLifetime() > 0 {
@@ -127,15 +127,15 @@ func (a *Authenticator) HasExtensibleToken(state *auth.State, caller Caller) boo
 }
 
 // FetchExtensions reports whether this member has the recent extensions of the whole cluster. If necessary,
-// it makes ShareExtensions attempt an exchange at once, which it repeats for at most fetchTimeout if shouldRetry.
-func (a *Authenticator) FetchExtensions(ctx context.Context, shouldRetry bool) (isCurrent bool) {
+// it makes ShareExtensions attempt an exchange at once, which it repeats for at most fetchTimeout.
+func (a *Authenticator) FetchExtensions(ctx context.Context) (isCurrent bool) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	minExchangeTime := time.Now().Add(-a.getMaxTableAge())
 	for !a.freshness.hasExchangedSince(minExchangeTime) {
 		a.requestExchange(ctx)
-		if isCurrent = a.freshness.hasExchangedSince(minExchangeTime); isCurrent || !shouldRetry {
-			return isCurrent
+		if a.freshness.hasExchangedSince(minExchangeTime) {
+			return true
 		}
 		select {
 		case <-time.After(fetchRetryInterval):

@@ -195,7 +195,7 @@ func TestReturnedMemberFetchesExtensionsBeforeItRejectsAToken(t *testing.T) {
 					})
 				}
 				state, caller := auth.NewState().AddTokenKey(busy.issuer.Load().processKey), testCaller{"token": {issueToken(t, busy, alice)}}
-				require.True(t, returned.FetchExtensions(t.Context(), true))
+				require.True(t, returned.FetchExtensions(t.Context()))
 				isAbsent.Store(true)
 				for range 10 {
 					time.Sleep(10*time.Second + time.Millisecond)
@@ -204,12 +204,12 @@ func TestReturnedMemberFetchesExtensionsBeforeItRejectsAToken(t *testing.T) {
 				}
 				require.True(t, returned.HasExtensibleToken(state, caller))
 				require.False(t, returned.HasExtensibleToken(auth.NewState(), caller))
-				require.False(t, returned.FetchExtensions(t.Context(), true), "no exchange has succeeded")
+				require.False(t, returned.FetchExtensions(t.Context()), "no exchange has succeeded")
 
 				if isAbsent.Store(false); returnsAsLeader {
 					leader.Store(returned)
 				}
-				require.True(t, returned.FetchExtensions(t.Context(), true))
+				require.True(t, returned.FetchExtensions(t.Context()))
 				identity, err := returned.Identify(state, caller)
 				require.NoError(t, err)
 				require.Equal(t, alice, identity)

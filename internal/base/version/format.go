@@ -20,8 +20,9 @@ const (
 	Format6 Format = 6
 	// MaxFormat is the highest format that this build supports. It supports every lower one.
 	MaxFormat = Format6
-	// MinPeerFormat is the lowest MaxFormat of a member to which this build connects.
-	MinPeerFormat = Format3
+	// MinPeerFormat is the lowest MaxFormat of a member to which this build connects. The leader raises a cluster
+	// to it at once, and a member serves clients only after it has applied that format.
+	MinPeerFormat = Format5
 )
 
 // ResolveFormat returns Format1 for the zero value, because release 0.1.0 omits every Format field.

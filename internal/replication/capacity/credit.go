@@ -57,7 +57,7 @@ func (a Amounts) GetTotalBytes() (totalBytes int64) {
 type Credit struct {
 	// CreditIndex is the last entry that the member had applied before the measurement.
 	CreditIndex uint64 `json:",omitempty"`
-	// CreditBytes is the space for later entries. It is nil, which sets no limit, before the first measurement and in release 0.3.0.
+	// CreditBytes is the space for later entries. It is nil, which sets no limit, before the first measurement.
 	CreditBytes *Amounts `json:",omitempty"`
 	// ReserveBytes is what a member with DiskSpaceLow can store until it has DiskSpaceExhausted. Otherwise it is zero.
 	ReserveBytes int64 `json:",omitempty"`

@@ -48,7 +48,7 @@ type callingMember struct {
 func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *peer.Refusal {
 	n, presented := (*Node)(h), convertCredentials(credentials)
 	if presented.NodeID == 0 {
-		return &peer.Refusal{Code: peer.RefusalOldFormat, Reason: "the peer has presented no credentials: upgrade its levee binary to release 0.3.0 or later"}
+		return &peer.Refusal{Code: peer.RefusalOldFormat, Reason: "the peer has presented no credentials: upgrade its levee binary to release 0.5.0 or later"}
 	}
 	if len(credentials.History) > 0 {
 		if err := json.Unmarshal(credentials.History, &presented.History); err != nil {
@@ -66,7 +66,8 @@ func (h *peerHandler) Authorize(credentials peer.Credentials, urls []string) *pe
 }
 
 func (n *Node) authorizePeer(credentials peer.Credentials, presented protocol.Credentials, urls []string) *peer.Refusal {
-	dialsVoter := n.isDialedAsVoter(presented, NodeID(credentials.Target.ID), urls)
+	// A handshake before version.Format3 lists no voters. Assuming a voter suspends a restore rather than let two clusters serve.
+	dialsVoter := presented.MaxFormat < version.Format3 || presented.History.HasVoter(NodeID(credentials.Target.ID))
 	if !n.lockCore() {
 		select {
 		case n.callers <- callingMember{Member: Member{ID: presented.NodeID, PeerURLs: urls}, target: credentials.Target}:
@@ -97,20 +98,6 @@ func (n *Node) authorizePeer(credentials peer.Credentials, presented protocol.Cr
 	case identity.VerdictCallerContinues: // The member does not exit, because the caller may dial no other member of this cluster.
 	}
 	return &peer.Refusal{Code: peer.RefusalOtherCluster, Reason: err.Error()}
-}
-
-// isDialedAsVoter reports whether targetID votes in the cluster of caller. The handshake of a release before 0.3.0 lists
-// no voters, so a restored member queries such a caller at callerURLs, and assumes a voter if that fails.
-func (n *Node) isDialedAsVoter(caller protocol.Credentials, targetID NodeID, callerURLs []string) bool {
-	known := n.view.Load().known
-	if caller.MaxFormat >= version.MinPeerFormat || targetID == 0 || known.RestoreID == 0 || caller.ClusterID == known.ClusterID {
-		return caller.History.HasVoter(targetID)
-	}
-	ctx, cancel := context.WithTimeout(n.ctx, n.options.ElectionTimeout)
-	defer cancel()
-	var description protocol.Description
-	encoded, err := n.transport.Query(ctx, callerURLs)
-	return err != nil || json.Unmarshal(encoded, &description) != nil || description.Known.ClusterID != caller.ClusterID || description.Known.IsVoter(targetID)
 }
 
 // handleForeignPeerLocked stops a member whose data directory evidently comes from another cluster:

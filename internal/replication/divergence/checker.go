@@ -11,6 +11,7 @@ package divergence
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -123,7 +124,7 @@ func (c *Checker) CompareHashes(ctx context.Context, node Node) error {
 		if err != nil {
 			return nil, err
 		}
-		return encodeResponse(c.countReport(received, node.GetMembers(), time.Now()), c.storage.GetFormat())
+		return binary.Append(nil, binary.BigEndian, c.countReport(received, node.GetMembers(), time.Now()))
 	})
 	defer c.content.stopTask()
 	var divergence error
@@ -154,14 +155,15 @@ func (c *Checker) sendReport(ctx context.Context, node Node) (received response,
 	if err != nil {
 		return received, err
 	}
-	encoded, err := encodeReport(report{Version: reportFormatVersion, Member: self, Sample: own, IsCopy: isCopy, Content: content}, c.storage.GetFormat())
+	encoded, err := binary.Append(nil, binary.BigEndian, report{Version: reportFormatVersion, Member: self, Sample: own, IsCopy: isCopy, Content: content})
 	if err != nil {
 		return received, err
 	}
 	if encoded, err = node.CallLeader(ctx, encoded); err != nil {
 		return received, err
 	}
-	return decodeResponse(encoded)
+	_, err = binary.Decode(encoded, binary.BigEndian, &received)
+	return received, err
 }
 
 func (c *Checker) handleResponse(received response) error {

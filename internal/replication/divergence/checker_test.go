@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -57,7 +56,6 @@ type fakeStorage struct {
 	isDisputed, isCopy bool
 }
 
-func (*fakeStorage) GetFormat() version.Format           { return version.MaxFormat }
 func (s *fakeStorage) IsMarkedDisputed() (bool, error)   { return s.isDisputed, nil }
 func (s *fakeStorage) SetDisputed(isDisputed bool) error { s.isDisputed = isDisputed; return nil }
 func (s *fakeStorage) IsUnconfirmedCopy() (bool, error)  { return s.isCopy, nil }

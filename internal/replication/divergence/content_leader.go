@@ -58,10 +58,6 @@ func (c *Checker) CheckSendable() error {
 func (c *Checker) countContentReportLocked(received report, members []consensus.Member, now time.Time) (_ contentResponse, isDisputed bool) {
 	round, content := &c.contentRound, received.Content
 	isFirst := round.Range == (revisionRange{}) && content.IsUncompared
-	if isFirst {
-		// A delay from before version.Format4 does not count against maxSnapshotDelay.
-		c.firstDelayTime = time.Time{}
-	}
 	switch {
 	case isFirst && (content.Progress == hashRunning || content.Progress == hashComplete):
 		// The hashes that an earlier leader has requested stay usable.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/datadir"
@@ -146,21 +145,4 @@ func TestMigratedContentsAreComparedOnce(t *testing.T) {
 			require.Equal(t, test.expected, simulateComparison(t, test.members, duration), name)
 		})
 	}
-}
-
-func TestCallsOfFormat3OmitTheContents(t *testing.T) {
-	revisions := revisionRange{Base: 1, Last: 2}
-	encoded, err := encodeReport(report{Version: reportFormatVersion, IsCopy: true, Content: contentReport{Range: revisions}}, version.Format3)
-	require.NoError(t, err)
-	require.Len(t, encoded, 26)
-	decodedReport, err := decodeReport(encoded)
-	require.NoError(t, err)
-	require.Equal(t, report{Version: reportFormatVersion, IsCopy: true}, decodedReport)
-
-	encoded, err = encodeResponse(response{IsDisputed: true, Content: contentResponse{Range: revisions}}, version.Format3)
-	require.NoError(t, err)
-	require.Len(t, encoded, 25)
-	decodedResponse, err := decodeResponse(encoded)
-	require.NoError(t, err)
-	require.Equal(t, response{IsDisputed: true}, decodedResponse)
 }

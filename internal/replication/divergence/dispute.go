@@ -2,8 +2,6 @@ package divergence
 
 import (
 	"fmt"
-
-	"levee.example/levee/internal/base/version"
 )
 
 // ErrSuspended is the reason why a member answers no client during a dispute.
@@ -12,7 +10,6 @@ var ErrSuspended = fmt.Errorf("this member does not serve, because %w: start the
 
 // Storage is the part of the data directory and of the store that a Checker uses.
 type Storage interface {
-	GetFormat() version.Format
 	IsMarkedDisputed() (bool, error)
 	SetDisputed(isDisputed bool) error
 	// IsUnconfirmedCopy is true from the installation of a snapshot until ConfirmCopy with at least its index.

@@ -3,10 +3,8 @@ package divergence
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
 )
 
@@ -21,26 +19,13 @@ type report struct {
 	Version uint8
 	Member  consensus.NodeID
 	Sample  sample
-	// IsCopy means that the state came from a snapshot, and that no majority has confirmed it since. It is omitted before version.Format3.
-	IsCopy bool
-	// Content is omitted before version.Format4.
+	// IsCopy means that the state came from a snapshot, and that no majority has confirmed it since.
+	IsCopy  bool
 	Content contentReport
 }
 
-// encodeReport omits the fields that format lacks.
-func encodeReport(own report, format version.Format) ([]byte, error) {
-	encoded, err := binary.Append(nil, binary.BigEndian, own)
-	switch {
-	case err != nil || format >= version.Format4:
-		return encoded, err
-	case format == version.Format3:
-		return encoded[:len(encoded)-binary.Size(own.Content)], nil
-	}
-	return encoded[:len(encoded)-binary.Size(own.Content)-binary.Size(own.IsCopy)], nil
-}
-
 func decodeReport(encoded []byte) (decoded report, _ error) {
-	if _, err := binary.Decode(slices.Concat(encoded, make([]byte, binary.Size(decoded.IsCopy)+binary.Size(decoded.Content))), binary.BigEndian, &decoded); err != nil || decoded.Version != reportFormatVersion {
+	if _, err := binary.Decode(encoded, binary.BigEndian, &decoded); err != nil || decoded.Version != reportFormatVersion {
 		return decoded, fmt.Errorf("hash report that starts with %.1x and has %d bytes is not in format version %d", encoded, len(encoded), reportFormatVersion)
 	}
 	return decoded, nil
@@ -51,21 +36,7 @@ type response struct {
 	RequestedIndex uint64
 	Agreed         sample
 	IsDisputed     bool
-	// Content is omitted before version.Format4.
-	Content contentResponse
-}
-
-func encodeResponse(answer response, format version.Format) ([]byte, error) {
-	encoded, err := binary.Append(nil, binary.BigEndian, answer)
-	if err != nil || format >= version.Format4 {
-		return encoded, err
-	}
-	return encoded[:len(encoded)-binary.Size(answer.Content)], nil
-}
-
-func decodeResponse(encoded []byte) (decoded response, err error) {
-	_, err = binary.Decode(slices.Concat(encoded, make([]byte, binary.Size(decoded.Content))), binary.BigEndian, &decoded)
-	return decoded, err
+	Content        contentResponse
 }
 
 // round collects the hashes at one index. The index is committed, so a round stays valid across terms.

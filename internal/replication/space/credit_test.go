@@ -1,7 +1,6 @@
 package space
 
 import (
-	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,13 +18,6 @@ func TestOtherDeletionsLeaveTheSpaceOfLeasedKeys(t *testing.T) {
 	fs.freeMebibytes = 64 + 200
 	disk.setDeletionSizes(mvcc.DeletionSizes{UnleasedBytes: 1 << 30, LeasedBytes: 150 << 20})
 	require.Equal(t, capacity.Amounts{capacity.UnleasedDeletion: 50 << 20, capacity.LeasedDeletion: 232 << 20}, disk.measureCredit())
-
-	call := binary.BigEndian.AppendUint64(make([]byte, capacityCallBytes-8), 100<<20)
-	response, err := disk.HandleCapacityCall(t.Context(), call)
-	require.NoError(t, err)
-	require.Equal(t, append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, 150<<20), 150<<20), 0, 0), response)
-	_, err = disk.HandleCapacityCall(t.Context(), call[1:])
-	require.ErrorContains(t, err, "has 57 bytes")
 }
 
 func TestDeletionIsNotMeasuredIfAllKeysFit(t *testing.T) {

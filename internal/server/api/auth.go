@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/auth"
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/server/rpc"
 )
 
@@ -125,7 +124,7 @@ func newAuthChangeMethod[Request any, Pointer messagePointer[Request]](s *Server
 			return nil, err
 		}
 		revision, err := s.Executor.ChangeAuth(ctx, change)
-		if err == nil && s.Store.GetFormat() >= version.Format5 {
+		if err == nil {
 			// The leader checks the permits of renewals in the state that it has applied.
 			err = s.Leases.WaitForLeaderApply(ctx)
 		}

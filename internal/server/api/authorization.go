@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/auth"
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/tenant"
 )
 
@@ -75,11 +74,9 @@ func (s *session) authorizeExpiredToken(decide func(auth.Principal) error) (auth
 	if !server.Authenticator.HasExtensibleToken(server.getDecidingAuthState(), s.caller) {
 		return auth.Permit{}, rpctypes.ErrGRPCInvalidAuthToken
 	}
-	// A leader of an earlier release refuses every exchange.
-	isExchangeSupported := server.Store.GetFormat() >= version.Format5
-	isCurrent := server.Authenticator.FetchExtensions(s.caller.Context(), isExchangeSupported)
+	isCurrent := server.Authenticator.FetchExtensions(s.caller.Context())
 	permit, err := s.authorizeIn(server.getDecidingAuthState(), decide)
-	if err != nil && !s.isIdentified() && !isCurrent && isExchangeSupported {
+	if err != nil && !s.isIdentified() && !isCurrent {
 		return permit, errTokenExpiryUnconfirmed
 	}
 	return permit, err
@@ -190,7 +187,7 @@ func (s *Server) attachPermit(ctx context.Context, permit auth.Permit, request a
 	case *pb.TxnRequest, *pb.LeaseGrantRequest:
 		// Apply rejects these without a permit.
 	default:
-		if permit == (auth.Permit{}) && s.Store.GetFormat() >= version.Format4 {
+		if permit == (auth.Permit{}) {
 			permit = auth.NewAnonymousPermit()
 		}
 	}

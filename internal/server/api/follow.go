@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/auth"
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
@@ -31,8 +30,6 @@ func (s *Server) handleFollowRequest(ctx context.Context, encoded *wrapperspb.By
 		return s.readAuthDump(ctx)
 	case request.Action == changes.ReadDiskSpace:
 		return newLimitBuilder(s.GetDiskUsage().AvailableBytes), nil
-	case request.Action == changes.ReadRequestLimit && s.Store.GetFormat() < version.Format5:
-		return newLimitBuilder(0), nil
 	case request.Action == changes.ReadRequestLimit:
 		return newLimitBuilder(int64(s.MaxRequestBytes)), nil
 	case request.Action == changes.ReadLeaseLimit:

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/auth"
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
@@ -110,10 +109,7 @@ func (k *keepAliveStream) renewPermittedLeases(ids []mvcc.LeaseID, waitsForApply
 		if ids, denial = permittedIDs, cmp.Or(currentDenial, denial); len(ids) == 0 {
 			return nil, denial, nil
 		}
-		ctx := k.stream.Context()
-		if k.server.Store.GetFormat() >= version.Format5 {
-			ctx = k.server.attachPermit(ctx, permit, nil)
-		}
+		ctx := k.server.attachPermit(k.stream.Context(), permit, nil)
 		if undecidedIDs, err = k.renewLeases(ctx, ids, waitsForApply); !errors.Is(err, auth.ErrPermitRevoked) {
 			return undecidedIDs, denial, err
 		}

@@ -32,8 +32,6 @@ type client struct {
 	member    *membertest.Member
 	locks     v3lockpb.LockClient
 	elections v3electionpb.ElectionClient
-	// startsBeforeFormat5 applies to the calls of runInterceptedCampaign.
-	startsBeforeFormat5 bool
 }
 
 func newClient(t *testing.T, member *membertest.Member) *client {

@@ -20,8 +20,8 @@ func (anonymousStream) GetMetadata(string) []string  { return nil }
 func (anonymousStream) GetCertificateName() string   { return "" }
 
 // AcquireName runs the first steps of a Campaign on methods, and repeats a failed cleanup once.
-func AcquireName(ctx context.Context, methods []api.Method, request *v3electionpb.CampaignRequest, hasServiceKeys bool) error {
-	service := NewService(methods, func() bool { return hasServiceKeys })
+func AcquireName(ctx context.Context, methods []api.Method, request *v3electionpb.CampaignRequest) error {
+	service := NewService(methods)
 	_, _, err := call{service: service, stream: anonymousStream{}, ctx: ctx}.acquireName(request.Name, request.Value, request.Lease, errNotLeader)
 	service.executeCleanups(context.WithoutCancel(ctx))
 	return err

@@ -35,7 +35,7 @@ func (c *client) runInterceptedCampaign(ctx context.Context, leaseID int64, inte
 		})
 	}
 	methods := []api.Method{{Method: txn.Method, Serve: serve}, handlers[pb.Watch_Watch_FullMethodName]}
-	return election.AcquireName(ctx, methods, &v3electionpb.CampaignRequest{Name: []byte(name), Lease: leaseID, Value: []byte("late")}, !c.startsBeforeFormat5)
+	return election.AcquireName(ctx, methods, &v3electionpb.CampaignRequest{Name: []byte(name), Lease: leaseID, Value: []byte("late")})
 }
 
 // runLateCampaign delays the Txn with txnIndex until the caller has left and repeat has returned.
@@ -53,48 +53,35 @@ func (c *client) runLateCampaign(leaseID int64, txnIndex int, repeat func()) {
 	require.Negative(c.t, txnIndex)
 }
 
-func runWithAndWithoutServiceKeys(t *testing.T, test func(*testing.T, *client)) {
-	for _, startsBeforeFormat5 := range []bool{false, true} {
-		t.Run(fmt.Sprint("startsBeforeFormat5=", startsBeforeFormat5), func(t *testing.T) {
-			t.Parallel()
-			c := newClient(t, membertest.StartCluster(t, 1)[0])
-			c.startsBeforeFormat5 = startsBeforeFormat5
-			test(t, c)
-		})
-	}
-}
-
 func TestLateCallKeepsThePositionOfItsRepetition(t *testing.T) {
 	t.Parallel()
-	runWithAndWithoutServiceKeys(t, func(t *testing.T, c *client) {
-		holderID, waiterID := c.grantLease(), c.grantLease()
-		require.NoError(t, <-c.startLock(c.ctx, holderID))
-		var repeated <-chan error
-		c.runLateCampaign(waiterID, 0, func() {
-			repeated = c.startLock(c.ctx, waiterID)
-			c.waitForWrites(2)
-		})
-		require.NoError(t, c.releaseLock(holderID))
-		require.NoError(t, <-repeated)
+	c := newClient(t, membertest.StartCluster(t, 1)[0])
+	holderID, waiterID := c.grantLease(), c.grantLease()
+	require.NoError(t, <-c.startLock(c.ctx, holderID))
+	var repeated <-chan error
+	c.runLateCampaign(waiterID, 0, func() {
+		repeated = c.startLock(c.ctx, waiterID)
+		c.waitForWrites(2)
 	})
+	require.NoError(t, c.releaseLock(holderID))
+	require.NoError(t, <-repeated)
 }
 
 func TestLateCampaignKeepsAProclaimedValue(t *testing.T) {
 	t.Parallel()
-	runWithAndWithoutServiceKeys(t, func(t *testing.T, c *client) {
-		leaseID := c.grantLease()
-		// The key is new in the first round. In the second, the late call has read it before it is delayed.
-		for txnIndex := range 2 {
-			c.runLateCampaign(leaseID, txnIndex, func() {
-				response, err := c.elections.Campaign(c.ctx, &v3electionpb.CampaignRequest{Name: []byte(name), Lease: leaseID})
-				require.NoError(t, err)
-				c.requireSuccess(c.elections.Proclaim(c.ctx, &v3electionpb.ProclaimRequest{Leader: response.Leader, Value: []byte("ready")}))
-			})
-			leader, err := c.elections.Leader(c.ctx, &v3electionpb.LeaderRequest{Name: []byte(name)})
+	c := newClient(t, membertest.StartCluster(t, 1)[0])
+	leaseID := c.grantLease()
+	// The key is new in the first round. In the second, the late call has read it before it is delayed.
+	for txnIndex := range 2 {
+		c.runLateCampaign(leaseID, txnIndex, func() {
+			response, err := c.elections.Campaign(c.ctx, &v3electionpb.CampaignRequest{Name: []byte(name), Lease: leaseID})
 			require.NoError(t, err)
-			require.Equal(t, "ready", string(leader.Kv.Value), "txnIndex=%d", txnIndex)
-		}
-	})
+			c.requireSuccess(c.elections.Proclaim(c.ctx, &v3electionpb.ProclaimRequest{Leader: response.Leader, Value: []byte("ready")}))
+		})
+		leader, err := c.elections.Leader(c.ctx, &v3electionpb.LeaderRequest{Name: []byte(name)})
+		require.NoError(t, err)
+		require.Equal(t, "ready", string(leader.Kv.Value), "txnIndex=%d", txnIndex)
+	}
 }
 
 func TestCanceledRepetitionDeletesTheKeyOfACanceledCall(t *testing.T) {
@@ -114,19 +101,18 @@ func TestCanceledRepetitionDeletesTheKeyOfACanceledCall(t *testing.T) {
 
 func TestCallWhoseReadOfTheQueueTimesOutDeletesItsKey(t *testing.T) {
 	t.Parallel()
-	runWithAndWithoutServiceKeys(t, func(t *testing.T, c *client) {
-		err := c.runInterceptedCampaign(c.ctx, c.grantLease(), func(request *pb.TxnRequest, execute func() error) error {
-			err := execute()
-			if slices.ContainsFunc(request.Success, func(operation *pb.RequestOp) bool { return len(operation.GetRequestRange().GetRangeEnd()) > 0 }) {
-				return rpctypes.ErrGRPCTimeout
-			}
-			return err
-		})
-		require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
-		queue, err := c.Get(c.ctx, name, clientv3.WithPrefix())
-		require.NoError(t, err)
-		require.Empty(t, queue.Kvs)
+	c := newClient(t, membertest.StartCluster(t, 1)[0])
+	err := c.runInterceptedCampaign(c.ctx, c.grantLease(), func(request *pb.TxnRequest, execute func() error) error {
+		err := execute()
+		if slices.ContainsFunc(request.Success, func(operation *pb.RequestOp) bool { return len(operation.GetRequestRange().GetRangeEnd()) > 0 }) {
+			return rpctypes.ErrGRPCTimeout
+		}
+		return err
 	})
+	require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
+	queue, err := c.Get(c.ctx, name, clientv3.WithPrefix())
+	require.NoError(t, err)
+	require.Empty(t, queue.Kvs)
 }
 
 func TestLockSucceedsBesideUnreadListsOfItsConnection(t *testing.T) {

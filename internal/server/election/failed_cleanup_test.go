@@ -189,19 +189,6 @@ func TestCanceledCallDeletesNoKeyOfAMutex(t *testing.T) {
 	c.requireNameIsHeld(0)
 }
 
-func TestCanceledCallFromBeforeTheUpgradeDeletesNoKeyOfAMutex(t *testing.T) {
-	t.Parallel()
-	expectedfailure.Run(t, "two clients hold the name", func(t *testing.T) {
-		c := newClient(t, membertest.StartCluster(t, 1)[0])
-		c.startsBeforeFormat5 = true
-		leaseID := c.grantLease()
-		c.runLateCampaign(leaseID, 1, func() {
-			require.NoError(t, concurrency.NewMutex(c.newSession(leaseID), name).Lock(c.ctx))
-		})
-		c.requireNameIsHeld(0)
-	})
-}
-
 func TestCanceledCallDeletesNoKeyOfAnElection(t *testing.T) {
 	t.Parallel()
 	c := newClient(t, membertest.StartCluster(t, 1)[0])

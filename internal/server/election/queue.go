@@ -32,9 +32,7 @@ func (c call) acquireName(name, value []byte, leaseID int64, errKeyDeleted error
 		}
 	}()
 	entry := &v3electionpb.LeaderKey{Name: name, Key: fmt.Appendf(nil, "%s/%x", name, leaseID), Lease: leaseID}
-	// The format can rise during the call, and its key then has no record.
-	hasServiceKeys := c.service.hasServiceKeys()
-	writeRevision, err := c.writeQueueKey(entry, value, hasServiceKeys)
+	writeRevision, err := c.writeQueueKey(entry, value)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -42,18 +40,16 @@ func (c call) acquireName(name, value []byte, leaseID int64, errKeyDeleted error
 	c.ctx = api.ExemptFromRequestRate(c.ctx)
 	header, err := c.waitForOlderKeys(entry, errKeyDeleted)
 	if err = cmp.Or(err, c.ctx.Err()); err != nil {
-		c.deleteQueueKey(entry, writeRevision, hasServiceKeys)
+		c.deleteQueueKey(entry, writeRevision)
 	}
 	return entry, header, err
 }
 
-// deleteQueueKey is the cleanup of a failed call. With hasServiceKeys, it leaves a key that a Mutex or an Election has created or adopted.
-func (c call) deleteQueueKey(entry *v3electionpb.LeaderKey, writeRevision int64, hasServiceKeys bool) {
+// deleteQueueKey is the cleanup of a failed call. It leaves a key that a Mutex or an Election has created or adopted.
+func (c call) deleteQueueKey(entry *v3electionpb.LeaderKey, writeRevision int64) {
 	// The caller may have lost its credentials or its permission.
-	if c.ctx = api.AttachRootIdentity(c.ctx); hasServiceKeys {
-		c.ctx = api.MarkServiceKeyDeletion(c.ctx)
-	}
-	if _, err := c.executeDetachedTxn(newCleanup(entry, writeRevision)); hasServiceKeys && !isCleanupComplete(err) {
+	c.ctx = api.MarkServiceKeyDeletion(api.AttachRootIdentity(c.ctx))
+	if _, err := c.executeDetachedTxn(newCleanup(entry, writeRevision)); !isCleanupComplete(err) {
 		// Once the call has returned, its caller can read that the key holds the name, and act on that.
 		c.scheduleCleanup(newWaiterCleanup(entry, writeRevision))
 	}
@@ -65,11 +61,11 @@ func (c call) deleteQueueKey(entry *v3electionpb.LeaderKey, writeRevision int64,
 // An existing key is written only at a mod_revision that was read before the caller left. A call that
 // arrives after its repetition therefore changes nothing, and has nothing to clean up.
 // The Txn that writes reads nothing, because the key of a call that fails to learn its write stays.
-func (c call) writeQueueKey(entry *v3electionpb.LeaderKey, value []byte, hasServiceKeys bool) (writeRevision int64, _ error) {
+func (c call) writeQueueKey(entry *v3electionpb.LeaderKey, value []byte) (writeRevision int64, _ error) {
 	var existing *mvccpb.KeyValue
 	for c.ctx.Err() == nil {
 		write := c
-		if hasServiceKeys && existing == nil {
+		if existing == nil {
 			write.ctx = api.MarkServiceKeyCreation(c.ctx)
 		}
 		response, err := write.executeDetachedTxn(&pb.TxnRequest{

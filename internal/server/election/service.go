@@ -24,13 +24,11 @@ const waitingCallBytes = 16 << 10
 type Service struct {
 	methodsByName map[string]api.Method
 	cleanups      cleanupQueue
-	// hasServiceKeys reports whether the cluster's format records the keys that a failed call may delete.
-	hasServiceKeys func() bool
 }
 
 // NewService takes the methods of api.Server. The caller must run RetryCleanups.
-func NewService(methods []api.Method, hasServiceKeys func() bool) *Service {
-	return &Service{methodsByName: api.IndexMethods(methods), hasServiceKeys: hasServiceKeys}
+func NewService(methods []api.Method) *Service {
+	return &Service{methodsByName: api.IndexMethods(methods)}
 }
 
 // GetMethods returns the RPCs of both services.

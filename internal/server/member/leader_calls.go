@@ -8,14 +8,13 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 )
 
-// leaderService is the first byte of a leader call. The values are part of the peer format.
+// leaderService is the first byte of a leader call. The values are part of the peer format, in which 4 is retired.
 type leaderService byte
 
 const (
 	leaseService      leaderService = 1
 	listReportService leaderService = 2
 	hashReportService leaderService = 3
-	capacityService   leaderService = 4
 	tokenService      leaderService = 5
 )
 

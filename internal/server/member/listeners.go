@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/peer"
 	"levee.example/levee/internal/resource/admission"
@@ -101,7 +100,7 @@ func (m *Member) startListeners(services *api.Server) error {
 		return err
 	}
 	methods := services.GetMethods()
-	elections := election.NewService(methods, func() bool { return m.storage.store.GetFormat() >= version.Format5 })
+	elections := election.NewService(methods)
 	m.startTask(elections.RetryCleanups)
 	methods = append(methods, elections.GetMethods()...)
 	m.routes.Handlers = methods

@@ -243,7 +243,6 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		IsQuotaSuspended: func() bool { return applier.GetFollowStatus().ReloadBaseRevision > 0 },
 	})
 	leaderCalls := newLeaderCallRouter(m.node)
-	leaderCalls.getServiceNode(capacityService).HandleLeaderCalls(m.storage.disk.HandleCapacityCall)
 	executor := execute.NewExecutor(execute.Options{
 		Node: m.node, Applier: applier, Store: store, Scheduler: m.scheduler, MaxKeyBytes: int(settings.MaxKeyBytes),
 		Space: spaceMonitor, Logger: m.logger,
@@ -255,9 +254,8 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	leases := lease.Start(lease.Options{
 		Node: leaderCalls.getServiceNode(leaseService), Proposer: executor, Timers: timers,
 		MemoryBytes: budget.GetMaxLeaseBytes(plan.TotalBytes), AdmitTimers: plan.AdmitLeaseTimers,
-		IsNotPrimary:       func() bool { return store.GetFormat() >= version.Format5 && applier.CheckPrimary() != nil },
+		IsNotPrimary:       func() bool { return applier.CheckPrimary() != nil },
 		GetAuthState:       applier.GetAuthState,
-		CanIdentifyStreams: func() bool { return store.GetFormat() >= version.Format4 },
 		GetMaxClusterCount: func() int64 { return budget.GetMaxLeaseBytes(m.node.GetSmallestBudgetBytes()) / lease.TimerSizeBytes },
 		ElectionTimeout:    settings.GetElectionTimeout(), Logger: m.logger, Registerer: m.registry,
 	})

@@ -12,7 +12,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
@@ -191,9 +190,6 @@ func (l *Limiter) checkStoredBytes(ctx context.Context, client budget.ClientID, 
 
 // isGuardedOverwrite reports whether request enlarges no key, and apply rejects it if it does by then. It needs no reservation.
 func (l *Limiter) isGuardedOverwrite(ctx context.Context, client budget.ClientID, request *pb.TxnRequest, accounts *accountSet) (bool, error) {
-	if l.meter.store.GetFormat() < version.Format5 {
-		return false, nil
-	}
 	revision, _ := l.meter.store.GetRevisions()
 	netGrowth, err := l.computeNetGrowth(ctx, client, request, accounts, func(*account) mvcc.Revision { return revision })
 	if errors.Is(err, mvcc.ErrCompacted) {

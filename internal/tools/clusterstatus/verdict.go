@@ -42,9 +42,7 @@ func CheckCluster(members []Member) error {
 // hasQuorum reports whether the read of /health has succeeded. Its reason has one line for each failed check.
 func (m *Member) hasQuorum() bool {
 	for line := range strings.Lines(m.Problem) {
-		// A standby of release 0.4.0 omits the read, so only its leader, which steps down without a quorum, shows one.
-		isStandbyNote := strings.HasPrefix(line, "following cluster ") && (m.Role == RoleLeader || m.Version != "0.4.0")
-		if !strings.HasPrefix(line, "ALARM ") && !isStandbyNote {
+		if !strings.HasPrefix(line, "ALARM ") && !strings.HasPrefix(line, "following cluster ") {
 			return false
 		}
 	}

@@ -16,7 +16,6 @@ func TestCheckCluster(t *testing.T) {
 	const standbyNote = "following cluster 2 at revision 1"
 	require.NoError(t, CheckCluster([]Member{newMember(RoleFollower, "1", standbyNote)}))
 	require.ErrorContains(t, CheckCluster([]Member{newMember(RoleFollower, "1", "no leader\n"+standbyNote)}), "no quorum")
-	require.ErrorContains(t, CheckCluster([]Member{{Role: RoleFollower, Problem: standbyNote, Usage: &Usage{Version: "0.4.0"}}}), "no quorum")
 	require.ErrorIs(t, CheckCluster([]Member{{Role: RoleUnreachable}}), ErrNoAnswer)
 	require.ErrorContains(t, CheckCluster([]Member{newMember(RoleLeader, "1", "ALARM NOSPACE\nrequest timed out")}), "no quorum")
 	require.ErrorContains(t, CheckCluster([]Member{leader, newMember(RoleFollower, "2", "")}), "2 clusters")

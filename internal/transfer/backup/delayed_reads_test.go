@@ -14,10 +14,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"levee.example/levee/internal/tenant"
@@ -27,8 +25,8 @@ import (
 // methodProxy forwards the calls of the command to the member.
 type methodProxy struct {
 	member *grpc.ClientConn
-	// blockedMethods maps a full name to a channel for whose closure its calls wait. unimplementedMethods has full names as keys.
-	blockedMethods, unimplementedMethods sync.Map
+	// blockedMethods maps a full name to a channel for whose closure its calls wait.
+	blockedMethods sync.Map
 	// calledMethods has the full name of each call that has arrived as a key.
 	calledMethods sync.Map
 }
@@ -59,9 +57,6 @@ func (p *methodProxy) forwardCall(_ any, downstream grpc.ServerStream) error {
 	ctx := downstream.Context()
 	method, _ := grpc.MethodFromServerStream(downstream)
 	p.calledMethods.Store(method, true)
-	if _, isUnimplemented := p.unimplementedMethods.Load(method); isUnimplemented {
-		return status.Error(codes.Unimplemented, method)
-	}
 	if unblocked, isBlocked := p.blockedMethods.Load(method); isBlocked {
 		select {
 		case <-unblocked.(chan struct{}):
@@ -169,26 +164,6 @@ func TestAgeIncludesUnreadLeasesUsersAndTenants(t *testing.T) {
 		unblockMethod()
 		f.waitUntilArchived()
 	}
-}
-
-func TestLeaseOwnersAreReadAfterTheUpgradeOfTheMember(t *testing.T) {
-	t.Parallel()
-	f := newFixtureWithRootTenant(t, `{"name":"root","max_leases":1}`)
-	proxy := f.startProxy()
-	proxy.unimplementedMethods.Store(tenant.LeaseOwnersMethodName, true)
-	f.startRecording()
-	_, err := f.client.Grant(t.Context(), 3600)
-	require.NoError(t, err)
-	f.waitForPolls()
-	// A further read of the TTL would keep the listing from ending.
-	unblockTTLs := proxy.blockMethod(pb.Lease_LeaseTimeToLive_FullMethodName)
-	f.waitUntilArchived()
-	unblockTTLs()
-	proxy.unimplementedMethods.Clear()
-	f.waitForPolls()
-	f.waitUntilArchived()
-	_, err = connectAsRoot(t, restorePoint(t, f.options.Store, backup.Point{})).Grant(t.Context(), 3600)
-	require.ErrorContains(t, err, "--max-leases is 1", "the restored lease has no owner")
 }
 
 func TestOutageEndsOnceTheSettingsAreReadAgain(t *testing.T) {

@@ -110,7 +110,7 @@ type leaseBatch struct {
 	leaseRequest
 	// ttlSeconds is the result of follow.Reader.ReadLeaseTTLs.
 	ttlSeconds []int64
-	// tenantNames is nil after a failure, and from a member of release 0.4.0.
+	// tenantNames is nil after a failure.
 	tenantNames []string
 	// isComplete is false after a failure.
 	isComplete bool
@@ -170,15 +170,7 @@ func (s *session) addLeases(batch leaseBatch) {
 }
 
 // recordListedLeases omits a batch that has failed. The last segment still reads the leases of its keys.
-func (s *session) recordListedLeases(ctx context.Context, request leaseRequest, ownerlessIDs []mvcc.LeaseID) error {
-	if len(ownerlessIDs) > 0 {
-		// A member of release 0.4.0 would otherwise get a read of each lease with each listing.
-		if names, err := s.reader.ReadLeaseOwners(ctx, ownerlessIDs[:1]); err != nil {
-			return err
-		} else if names != nil {
-			request.ids = append(request.ids, ownerlessIDs...)
-		}
-	}
+func (s *session) recordListedLeases(ctx context.Context, request leaseRequest) error {
 	return s.readLeases(ctx, request, func(batch leaseBatch) {
 		if batch.isComplete {
 			s.addLeases(batch)
@@ -200,10 +192,10 @@ func (s *session) countRecordedLeases() int {
 func (s *session) recordLeases(ctx context.Context) error {
 	for previousListingTime := time.Duration(0); ctx.Err() == nil; {
 		startTime := time.Now()
-		request, ownerlessIDs, err := s.listUnrecordedLeases(ctx)
+		request, err := s.listUnrecordedLeases(ctx)
 		listingTime := time.Since(startTime)
 		if err == nil {
-			err = s.recordListedLeases(ctx, request, ownerlessIDs)
+			err = s.recordListedLeases(ctx, request)
 		}
 		if err == nil {
 			err = s.recordRemovedLeases(ctx)
@@ -218,12 +210,12 @@ func (s *session) recordLeases(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// listUnrecordedLeases returns the leases whose TTL must be read, and the others whose owner is unread.
+// listUnrecordedLeases returns the leases whose TTL or owner must be read.
 // It also updates the listingCount of each recorded lease that exists.
-func (s *session) listUnrecordedLeases(ctx context.Context) (request leaseRequest, ownerlessIDs []mvcc.LeaseID, _ error) {
+func (s *session) listUnrecordedLeases(ctx context.Context) (request leaseRequest, _ error) {
 	listedRevision, err := s.reader.LimitConfirmedRevision(ctx, s.getOpenSegment().LastRevision)
 	if err != nil {
-		return request, nil, err
+		return request, err
 	}
 	s.mutex.Lock()
 	s.leases.listingCount++
@@ -242,13 +234,11 @@ func (s *session) listUnrecordedLeases(ctx context.Context) (request leaseReques
 		}
 		switch _, isRequested := s.leases.unreadIDs[id]; {
 		case isRequested:
-		case !isRecorded || lease.isOutdated || s.leases.listingCount%listingsPerProvisionalRead == 0 && s.reader.MayBeProvisional(lease.ttlSeconds):
+		case !isRecorded || lease.isOutdated || !lease.isOwnerRead || s.leases.listingCount%listingsPerProvisionalRead == 0 && s.reader.MayBeProvisional(lease.ttlSeconds):
 			request.ids = append(request.ids, id)
-		case !lease.isOwnerRead:
-			ownerlessIDs = append(ownerlessIDs, id)
 		}
 	}
-	return request, ownerlessIDs, err
+	return request, err
 }
 
 // recordRemovedLeases removes the leases that the last listing lacks, after the deletions of their keys.

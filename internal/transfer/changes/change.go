@@ -163,7 +163,6 @@ type Summary struct {
 	// StagedAuthBytes is the highest end of a StageAuth's part, and TakesStagedAuth means that the batch is a SetAuth of such parts.
 	StagedAuthBytes int64
 	TakesStagedAuth bool
-	NeedsFormat5    bool
 }
 
 // Compress checks the fields of each change, and returns b with the values as mvcc.EncodeValue stores them.
@@ -175,7 +174,6 @@ func (b Batch) Compress() (compressed Batch, summary Summary, err error) {
 		case !change.hasValidFields():
 			return ErrMalformed
 		case change.Kind == Put || change.Kind == StagePut:
-			summary.NeedsFormat5 = summary.NeedsFormat5 || change.Kind == StagePut
 			encoded = mvcc.EncodeValue(encoded[:0], change.Value)
 			change.Value, change.ValueSizeBytes = encoded, int64(len(change.Value))
 			summary.LargestPutKeyBytes = max(summary.LargestPutKeyBytes, len(change.Key))
@@ -184,15 +182,13 @@ func (b Batch) Compress() (compressed Batch, summary Summary, err error) {
 			summary.HasDelete = true
 		case change.Kind == SetLease || change.Kind == RemoveLease:
 			summary.LeaseExistence[change.Lease] = change.Kind == SetLease
-		case change.Kind == SetSourceHistory || change.Kind == ConfirmLeases || change.Kind == RestrictReads:
-			summary.NeedsFormat5 = true
 		case change.Kind == StageAuth:
-			summary.NeedsFormat5, summary.StagedAuthBytes = true, max(summary.StagedAuthBytes, change.Version+int64(len(change.Value)))
+			summary.StagedAuthBytes = max(summary.StagedAuthBytes, change.Version+int64(len(change.Value)))
 		case change.Kind == SetAuth && change.Version > 0:
 			if _, isAlone := b.GetStagedAuthBytes(); !isAlone {
 				return ErrMalformed
 			}
-			summary.NeedsFormat5, summary.TakesStagedAuth = true, true
+			summary.TakesStagedAuth = true
 		case change.Kind == SetAuth:
 			dump, err := change.DecodeAuth()
 			if err != nil {

@@ -32,8 +32,8 @@ const (
 	Promote Action = 4
 	// ReadAuth has no effect. Its result is the Value of a SetAuth change, instead of a Status.
 	ReadAuth Action = 5
-	// CheckCutover is GetStatus for a cluster whose format allows a cutover. Any other refuses it.
-	CheckCutover Action = 6
+	// CheckRelease is GetStatus, which a cluster before version.Format5 refuses.
+	CheckRelease Action = 6
 	// BeginStop changes the phase from Streaming to Stopping.
 	BeginStop Action = 7
 	// AbortCutover is StartSession that also changes the phase from Stopping to Streaming.
@@ -47,8 +47,8 @@ const (
 	ReadKeyLimit   Action = 12
 )
 
-// NeedsFormat5 reports whether members of release 0.4.0 cannot decode a.
-func (a Action) NeedsFormat5() bool { return a >= CheckCutover }
+// NeedsFormat5 reports whether a stored command with a is malformed before version.Format5.
+func (a Action) NeedsFormat5() bool { return a >= CheckRelease }
 
 // Header is the fields of a Request that have a fixed size.
 type Header struct {

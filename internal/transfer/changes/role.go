@@ -1,6 +1,6 @@
 package changes
 
-// Role is what a cluster is to the command that calls it. Any other value, such as "true" from release 0.4.0, counts as TargetRole.
+// Role is what a cluster is to the command that calls it. Any other value counts as TargetRole.
 type Role string
 
 const (

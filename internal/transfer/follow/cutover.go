@@ -91,25 +91,18 @@ func CutOver(ctx context.Context, options CutoverOptions) (result CutoverResult,
 	return result, cmp.Or(switchErr, err)
 }
 
-// checkCutoverAllowed requires a source that accepts the writes itself, and whose members will all enforce the fence.
+// checkCutoverAllowed requires a source that accepts the writes itself, and that the cutover can fence or stop.
 func (m *migration) checkCutoverAllowed(ctx context.Context, options CutoverOptions) error {
 	if !m.source.isLevee && options.StopSource == nil {
 		return ErrStopCommandRequired
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
-	request := changes.Request{Header: changes.Header{Action: changes.CheckCutover}}
-	_, err := m.target.executeRequest(ctx, request)
-	if err == nil && m.source.isLevee {
-		var status changes.Status
-		if status, err = m.source.executeRequest(ctx, request); err == nil && status.Phase.IsFollowing() {
-			return fmt.Errorf("--source-endpoints names a standby of cluster %x, which would keep accepting writes: name that cluster", status.SourceClusterID)
-		}
+	status, err := m.source.readStandbyStatus(ctx)
+	if status.Phase.IsFollowing() {
+		return fmt.Errorf("--source-endpoints names a standby of cluster %x, which would keep accepting writes: name that cluster", status.SourceClusterID)
 	}
-	if err != nil {
-		return fmt.Errorf("a cutover needs release 0.5.0 or later on every Levee member: %w", err)
-	}
-	return nil
+	return err
 }
 
 // waitForRunningFollower lets a running `levee migrate` send its snapshot and its spools, which a new session would have to fetch again.

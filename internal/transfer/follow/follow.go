@@ -27,7 +27,7 @@ const connectTimeout = 15 * time.Second
 
 var (
 	errConnectTimeout     = fmt.Errorf("no member has answered within %s", connectTimeout)
-	errTargetUnidentified = errors.New("--endpoints must name a running Levee cluster of release 0.4.0 or later")
+	errTargetUnidentified = errors.New("--endpoints must name a running Levee cluster of release 0.5.0 or later")
 )
 
 // Options configures Follow and CutOver.
@@ -118,7 +118,7 @@ func (c *connection) identifyTarget(ctx context.Context) (status changes.Status,
 	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
 	if err = c.identifyCluster(ctx); err == nil {
-		status, err = c.readStatus(ctx)
+		status, err = c.executeRequest(ctx, releaseCheckRequest)
 	}
 	if errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
 		return status, fmt.Errorf("%w; if the source's password has changed since the last copy, give the earlier one in --user, and the new one in --source-user", err)

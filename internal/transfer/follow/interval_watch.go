@@ -45,12 +45,6 @@ func (w *intervalWatch) isComplete() bool {
 	return w.next > w.last
 }
 
-func (w *intervalWatch) getNextRevision() mvcc.Revision {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.next
-}
-
 // limitBacklog ends the interval after etcd's next response, if more than two would be needed to reach sourceRevision.
 func (w *intervalWatch) limitBacklog(sourceRevision mvcc.Revision) (last mvcc.Revision, isLimited bool) {
 	w.mutex.Lock()
@@ -79,19 +73,12 @@ func (w *intervalWatch) receiveEvents(ctx context.Context, member *grpc.ClientCo
 	if err := w.source.checkMemberHistory(ctx, member); err != nil {
 		return err
 	}
-	filter := &loadFilter{source: w.source, member: member}
-	if err := filter.checkRevision(ctx, w.getNextRevision()); err != nil {
-		return err
-	}
 	receiveResponse, closeStream, err := w.openStream(ctx, member)
 	defer closeStream()
 	for err == nil && !w.isComplete() {
 		var response *pb.WatchResponse
 		response, err = receiveResponse()
 		activityCount.Add(1)
-		if next := w.getNextRevision(); err == nil && (len(response.Events) > 0 || mvcc.Revision(response.Header.GetRevision()) >= next) {
-			err = filter.checkRevision(ctx, next)
-		}
 		switch {
 		case errors.Is(err, io.EOF):
 			return rpctypes.ErrGRPCStopped

@@ -11,8 +11,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"levee.example/levee/internal/transfer/changes"
@@ -100,9 +98,6 @@ func (c *connection) readMemberSpace(ctx context.Context, member *grpc.ClientCon
 		return memberSpace{}, err
 	}
 	availableBytes, err := readMemberLimit(ctx, member, changes.ReadDiskSpace)
-	if status.Code(err) == codes.InvalidArgument {
-		availableBytes, err = estimateAvailableBytes(usage), nil
-	}
 	index := slices.IndexFunc(c.clients, func(client *clientv3.Client) bool { return client.ActiveConnection() == member })
 	return memberSpace{endpoint: c.Endpoints[index], usage: usage, availableBytes: availableBytes, limits: limits}, err
 }
@@ -111,14 +106,11 @@ func (c *connection) readMemberSpace(ctx context.Context, member *grpc.ClientCon
 func (c *connection) readRequestLimit(ctx context.Context) (int, error) {
 	return callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) (int, error) {
 		limitBytes, err := readMemberLimit(ctx, member, changes.ReadRequestLimit)
-		if status.Code(err) == codes.InvalidArgument {
-			return 0, nil
-		}
 		return int(limitBytes), err
 	})
 }
 
-// readMemberLimit sends an action whose result is a size. A member of release 0.4.0 refuses it with InvalidArgument.
+// readMemberLimit sends an action whose result is a size.
 func readMemberLimit(ctx context.Context, member *grpc.ClientConn, action changes.Action) (sizeBytes int64, _ error) {
 	request, response := changes.Request{Header: changes.Header{Action: action}}, &wrapperspb.Int64Value{}
 	err := member.Invoke(ctx, changes.FullMethodName, wrapperspb.Bytes(request.AppendTo(nil)), response)

@@ -39,7 +39,7 @@ func OpenReader(ctx context.Context, cluster Cluster, output io.Writer) (*Reader
 		}
 	}
 	if err == nil && !source.isLevee {
-		err = errors.New("--endpoints must name a Levee cluster of release 0.4.0 or later")
+		err = errors.New("--endpoints must name a Levee cluster of release 0.5.0 or later")
 	}
 	if err != nil {
 		connection.close()

@@ -116,8 +116,8 @@ func (c *copier) checkReloadSpace(ctx context.Context, file snapshotFile, member
 	for _, member := range members {
 		quotaBytes, freeBytes = min(quotaBytes, member.usage.DbSizeQuota), min(freeBytes, member.usage.DbSizeQuota-member.usage.DbSize)
 	}
-	// A member suspends its quota while the status has a ReloadBaseRevision. That needs format version 5, like a request limit.
-	if c.status.ReloadBaseRevision > 0 || c.status.Phase != changes.Loading && c.batcher.RequestLimitBytes > 0 {
+	// A member suspends its quota while the status has a ReloadBaseRevision.
+	if c.status.ReloadBaseRevision > 0 || c.status.Phase != changes.Loading {
 		freeBytes = math.MaxInt64 // checkReloadDisk does not count on a compaction.
 	}
 	hasAlarm := slices.ContainsFunc(alarms.Alarms, func(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_NOSPACE })

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"os"
 	"slices"
 
 	"github.com/dustin/go-humanize"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"levee.example/levee/internal/storage/mvcc"
@@ -18,8 +16,6 @@ import (
 )
 
 const (
-	// diskMarginBytes is the free space that a member needs to accept Puts. It is smaller on a small file system. See docs/internals/space.md.
-	diskMarginBytes = 320 << 20
 	// stagedValueCopyCount is the copies of a staged value besides that in the log: its record, its inline row, and the output of a compaction of the index.
 	stagedValueCopyCount = 3
 	// maxDiskBytesPerFileByte bounds the ratio of a diskEstimate to the size of a snapshot file.
@@ -106,13 +102,4 @@ func (c *copier) checkReloadDisk(ctx context.Context, file snapshotFile, deletio
 		return err
 	}
 	return estimate.checkFit(ctx, members, "the reload", fmt.Sprintf("the target stays at revision %d: add disk space, or start again with a new target", c.lastRevision))
-}
-
-// estimateAvailableBytes replaces changes.ReadDiskSpace for a member of release 0.4.0.
-func estimateAvailableBytes(usage *pb.StatusResponse) int64 {
-	// A member with a quota reports one size, and nothing about its disk.
-	if usage.GetDbSize() == usage.GetDbSizeInUse() {
-		return math.MaxInt64
-	}
-	return max(usage.DbSizeQuota-usage.DbSize-min(diskMarginBytes, usage.DbSizeQuota/4), 0)
 }

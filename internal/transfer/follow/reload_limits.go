@@ -6,8 +6,6 @@ import (
 	"math"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
@@ -18,11 +16,10 @@ type targetLimits struct{ leaseCount, keyBytes, requestBytes int64 }
 
 var noTargetLimits = targetLimits{leaseCount: math.MaxInt64, keyBytes: math.MaxInt64, requestBytes: math.MaxInt64}
 
-// readTargetLimits returns noTargetLimits for a member of release 0.4.0.
 func readTargetLimits(ctx context.Context, member *grpc.ClientConn) (targetLimits, error) {
 	limits := noTargetLimits
 	for action, limit := range map[changes.Action]*int64{changes.ReadLeaseLimit: &limits.leaseCount, changes.ReadKeyLimit: &limits.keyBytes, changes.ReadRequestLimit: &limits.requestBytes} {
-		if value, err := readMemberLimit(ctx, member, action); err != nil && status.Code(err) != codes.InvalidArgument {
+		if value, err := readMemberLimit(ctx, member, action); err != nil {
 			return limits, err
 		} else if value > 0 {
 			*limit = value

@@ -74,7 +74,7 @@ func checkEtcdMagic(path string) error {
 	}
 	var header [etcdfile.HeaderSizeBytes]byte
 	if _, err = io.ReadFull(file, header[:]); err == nil && !etcdfile.HasMagic(header) {
-		err = errors.New("--source-endpoints must name etcd, or a Levee cluster of release 0.4.0 or later")
+		err = errors.New("--source-endpoints must name etcd, or a Levee cluster of release 0.5.0 or later")
 	}
 	return errors.Join(err, file.Close())
 }

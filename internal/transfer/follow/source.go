@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 
@@ -32,15 +33,21 @@ type source struct {
 	knownRevision highestRevision
 }
 
+// releaseCheckRequest reads the status. Members before release 0.5.0, which would report a reload as history, refuse it.
+var releaseCheckRequest = changes.Request{Header: changes.Header{Action: changes.CheckRelease}}
+
 func identifySource(ctx context.Context, c *connection) (*source, error) {
 	if err := c.identifyCluster(ctx); err != nil {
 		return nil, err
 	}
 	var followStatus changes.Status
 	isLevee, err := callUnary(ctx, c, func(ctx context.Context, member *grpc.ClientConn) (_ bool, err error) {
-		followStatus, err = c.sendRequest(ctx, member, changes.Request{})
+		followStatus, err = c.sendRequest(ctx, member, releaseCheckRequest)
 		if status.Code(err) == codes.Unimplemented {
 			return false, nil
+		}
+		if code := status.Code(err); code == codes.InvalidArgument || code == codes.FailedPrecondition {
+			err = fmt.Errorf("every Levee member must run release 0.5.0 or later: %w", err)
 		}
 		return true, err
 	})

@@ -3,17 +3,11 @@ package execute
 import (
 	"context"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"levee.example/levee/internal/auth"
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/write/apply"
 )
-
-var errAuthNeedsUpgrade = status.Error(codes.FailedPrecondition, "levee: users and roles need release 0.4.0 or later on every member")
 
 // GetAuthState returns the users and roles that this member has applied.
 func (e *Executor) GetAuthState() *auth.State { return e.applier.GetAuthState() }
@@ -25,9 +19,6 @@ func (e *Executor) GetAuthChanges() <-chan struct{} { return e.applier.GetAuthCh
 func (e *Executor) ChangeAuth(ctx context.Context, change *auth.Change) (mvcc.Revision, error) {
 	if err := e.node.WaitLinearizable(ctx); err != nil {
 		return 0, err
-	}
-	if e.store.GetFormat() < version.Format4 {
-		return 0, errAuthNeedsUpgrade
 	}
 	if err := e.applier.CheckAuthChangeable(); err != nil {
 		return 0, err
@@ -48,9 +39,6 @@ func (e *Executor) ChangeAuth(ctx context.Context, change *auth.Change) (mvcc.Re
 func (e *Executor) AddTokenKey(ctx context.Context, key auth.TokenKey) error {
 	if e.GetAuthState().HasTokenKey(key) {
 		return nil
-	}
-	if e.store.GetFormat() < version.Format4 {
-		return errAuthNeedsUpgrade
 	}
 	_, err := proposeCommand[apply.CommandResult](ctx, e.node, apply.EncodeTokenKeyCommand(key))
 	return err

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
@@ -42,13 +41,8 @@ func (e *Executor) ExecuteFollowRequest(ctx context.Context, request changes.Req
 			return changes.Status{}, err
 		}
 	}
-	switch format := e.store.GetFormat(); {
-	case request.Action.NeedsFormat5() && format < version.Format5:
-		return changes.Status{}, status.Errorf(codes.FailedPrecondition, "levee: the cluster has format version %d, and needs %d for a cutover", format, version.Format5)
-	case request.Action == changes.GetStatus || request.Action == changes.CheckCutover:
+	if request.Action == changes.GetStatus || request.Action == changes.CheckRelease {
 		return e.GetFollowStatus(), nil
-	case format < version.Format4:
-		return changes.Status{}, status.Errorf(codes.FailedPrecondition, "levee: the cluster has format version %d, and needs %d to follow another", format, version.Format4)
 	}
 	compressed, summary, err := request.Batch.Compress()
 	if err == nil && summary.TakesStagedAuth {
@@ -115,9 +109,6 @@ func (e *Executor) GetMaxCopiedKeyBytes() int64 {
 }
 
 func (e *Executor) admitBatch(ctx context.Context, summary changes.Summary, sizeBytes int) error {
-	if format := e.store.GetFormat(); summary.NeedsFormat5 && format < version.Format5 {
-		return status.Errorf(codes.Unavailable, "levee: this member has applied format version %d, and the batch needs %d", format, version.Format5)
-	}
 	addedLeaseCount := 0
 	for id, exists := range summary.LeaseExistence {
 		if existed := e.applier.HasLease(id); exists && !existed {

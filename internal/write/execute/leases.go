@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
@@ -29,7 +28,7 @@ func (e *Executor) GrantLease(ctx context.Context, id mvcc.LeaseID, ttlSeconds i
 	}
 	command := apply.EncodeGrantLeaseCommand(id, ttlSeconds)
 	// Apply decides whether the caller is a tenant, because this member may be behind.
-	if tenantName := tenant.GetCallerName(ctx); tenantName != "" && e.store.GetFormat() >= version.Format4 {
+	if tenantName := tenant.GetCallerName(ctx); tenantName != "" {
 		command = apply.EncodeGrantTenantLeaseCommand(id, ttlSeconds, tenantName)
 	}
 	result, err := proposeCommand[apply.CommandResult](ctx, e.node, command)

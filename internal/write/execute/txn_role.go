@@ -8,7 +8,7 @@ import (
 
 type txnRoleKey struct{}
 
-// AttachTxnRole returns a context with which ExecuteTxn gives its Txn role. The cluster must have version.Format5.
+// AttachTxnRole returns a context with which ExecuteTxn gives its Txn role.
 func AttachTxnRole(ctx context.Context, role apply.TxnRole) context.Context {
 	return context.WithValue(ctx, txnRoleKey{}, role)
 }

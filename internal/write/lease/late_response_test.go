@@ -30,7 +30,7 @@ func (n delayedNode) CallLeader(ctx context.Context, request []byte) ([]byte, er
 }
 
 func startDelayedFollower(t *testing.T, leader *fakeMember, getDelay func() time.Duration) *Manager {
-	follower := Start(Options{Node: delayedNode{leader, getDelay}, Proposer: leader, CanIdentifyStreams: leader.hasFormat4, Timers: NewTimers(electionTimeout), ElectionTimeout: electionTimeout})
+	follower := Start(Options{Node: delayedNode{leader, getDelay}, Proposer: leader, Timers: NewTimers(electionTimeout), ElectionTimeout: electionTimeout})
 	t.Cleanup(follower.Stop)
 	return follower
 }

@@ -82,11 +82,9 @@ type Options struct {
 	AdmitTimers func(sizeBytes int64) error
 	// GetMaxClusterCount returns the number of leases for which all other members have memory.
 	GetMaxClusterCount func() int64
-	// CanIdentifyStreams reports whether the cluster has reached version.Format4, so that every leader decodes stream IDs.
-	CanIdentifyStreams func() bool
 	// GetAuthState returns the users and roles that this member has applied. It is required if a Stream passes permits.
 	GetAuthState func() *auth.State
-	// IsNotPrimary reports whether the cluster follows another or is fenced. It must be false before version.Format5.
+	// IsNotPrimary reports whether the cluster follows another or is fenced.
 	IsNotPrimary func() bool
 	// ElectionTimeout determines the minimum TTL and the timeouts, as in etcd.
 	ElectionTimeout time.Duration

@@ -13,7 +13,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"levee.example/levee/internal/auth"
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -34,7 +33,6 @@ type fakeMember struct {
 	mutex                     sync.Mutex
 	believedTerm, clusterTerm uint64
 	logIndex                  uint64
-	format                    version.Format
 	leases                    map[mvcc.LeaseID]Grant
 	callCount                 int
 	// unappliedCounts has the number of commands of each lease that wait for apply.
@@ -47,10 +45,9 @@ type fakeMember struct {
 
 func startFakeMember(t *testing.T) *fakeMember {
 	m := &fakeMember{timers: NewTimers(electionTimeout), leases: map[mvcc.LeaseID]Grant{}, unappliedCounts: map[mvcc.LeaseID]int{}, applyResumed: make(chan struct{})}
-	m.format = version.MaxFormat
 	close(m.applyResumed)
 	m.startTerm(1)
-	m.Manager = Start(Options{Node: m, Proposer: m, Timers: m.timers, CanIdentifyStreams: m.hasFormat4, MemoryBytes: maxLeaseCount * TimerSizeBytes, ElectionTimeout: electionTimeout})
+	m.Manager = Start(Options{Node: m, Proposer: m, Timers: m.timers, MemoryBytes: maxLeaseCount * TimerSizeBytes, ElectionTimeout: electionTimeout})
 	t.Cleanup(m.Stop)
 	return m
 }
@@ -59,11 +56,6 @@ func (m *fakeMember) runLocked(action func()) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	action()
-}
-
-func (m *fakeMember) hasFormat4() (hasFormat bool) {
-	m.runLocked(func() { hasFormat = m.format >= version.Format4 })
-	return hasFormat
 }
 
 func (m *fakeMember) startTerm(term uint64) {

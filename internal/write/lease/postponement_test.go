@@ -1,15 +1,12 @@
 package lease
 
 import (
-	"context"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -61,20 +58,5 @@ func TestPostponedLeaseExpiresAfterTheDelayAndCanBeRevoked(t *testing.T) {
 		isDrained.Store(true)
 		time.Sleep(delayReportLifetime + 2*expiryCheckInterval)
 		require.False(t, m.hasLease(1))
-	})
-}
-
-func TestCallsHaveNoStreamIDsBeforeFormat4(t *testing.T) {
-	testWithFakeMember(t, func(t *testing.T, m *fakeMember) {
-		m.runLocked(func() {
-			m.format = version.Format3
-			m.handler = func(ctx context.Context, request []byte) ([]byte, error) {
-				assert.Equal(t, []byte{1, 0, 1, 0, 0, 0, 0, 0, 0, 0, 7}, request)
-				return m.handleCall(ctx, request)
-			}
-		})
-		m.renewOnStream(t, m.OpenStream(func() bool { return true }), 7)
-		time.Sleep(postponedTTL + 2*expiryCheckInterval)
-		require.False(t, m.hasLease(7))
 	})
 }

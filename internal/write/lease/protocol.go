@@ -12,7 +12,7 @@ import (
 // The calls from a member to the leader are specified in docs/internals/formats/commands.md.
 const (
 	callFormatVersion = 1
-	// A call in streamCallFormatVersion needs version.Format4, and adds streamIDSizeBytes to each query.
+	// A call in streamCallFormatVersion adds streamIDSizeBytes to each query.
 	streamCallFormatVersion = 2
 	streamIDSizeBytes       = 4
 	querySizeBytes          = 1 + 8
@@ -20,7 +20,7 @@ const (
 	// maxCallQueryCount and maxCallPermitBytes keep a call and its response under 100 KiB.
 	maxCallQueryCount  = 2048
 	maxCallPermitBytes = 64 << 10
-	// permitFlag is the bit of an encoded kind that means that the query has another permit than the preceding one. It needs version.Format5.
+	// permitFlag is the bit of an encoded kind that means that the query has another permit than the preceding one.
 	permitFlag = 0x80
 	// permitHeaderSizeBytes is the size of a permit's revision and of the length of its name.
 	permitHeaderSizeBytes = 8 + 2
@@ -55,7 +55,7 @@ const (
 	statusPermitRevoked answerStatus = 3
 )
 
-// notPrimaryFlag is the bit of an encoded status for answer.isNotPrimary. It needs version.Format5.
+// notPrimaryFlag is the bit of an encoded status for answer.isNotPrimary.
 const notPrimaryFlag = 0x80
 
 // answer has zero in its numbers unless status is statusFound.

@@ -59,12 +59,9 @@ func (s *Stream) Close() {
 }
 
 // Renew is Manager.Renew, and assigns the leases to s. It returns auth.ErrPermitRevoked if the leader
-// has applied a revocation of the permit of ctx, which must be zero before version.Format5.
+// has applied a revocation of the permit of ctx.
 func (s *Stream) Renew(ctx context.Context, ids []mvcc.LeaseID, waitsForApply bool) (renewals []Renewal, undecidedIDs []mvcc.LeaseID, err error) {
-	template := query{kind: queryRenew, permit: auth.GetPermit(ctx)}
-	if s.manager.options.CanIdentifyStreams() {
-		template.streamID = s.id
-	}
+	template := query{kind: queryRenew, permit: auth.GetPermit(ctx), streamID: s.id}
 	return s.manager.renewLeases(ctx, template, ids, waitsForApply)
 }
 
@@ -89,7 +86,7 @@ func (m *Manager) reportDelayedStreams(ctx context.Context) {
 	defer calls.Wait()
 	for wait.SleepFor(ctx, inputSampleInterval) == nil {
 		reports := m.openStreams.sampleInput()
-		if len(reports) == 0 || !m.options.CanIdentifyStreams() {
+		if len(reports) == 0 {
 			continue
 		}
 		m.delayedSecondsTotal.Add(float64(len(reports)) * inputSampleInterval.Seconds())

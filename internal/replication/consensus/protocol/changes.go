@@ -322,10 +322,10 @@ func (c *Core) setCluster(cluster membership.State) {
 	if !supersedesKnown(cluster, c.known) {
 		return
 	}
-	reachesFormat5 := c.known.GetFinalClusterID() != 0 && c.known.GetFormat() < version.Format5 && cluster.GetFormat() >= version.Format5
+	isUnanimousUpgrade := c.known.GetFinalClusterID() != 0 && cluster.GetFormat() > max(c.known.GetFormat(), version.MinPeerFormat)
 	c.known = cluster
 	c.adoptKnownEpochs()
-	if reachesFormat5 {
+	if isUnanimousUpgrade {
 		c.recoverWithoutEpoch()
 	}
 	c.updateSuspension()

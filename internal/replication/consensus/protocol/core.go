@@ -89,8 +89,6 @@ type peerState struct {
 	heardUntil int64
 	// isSendingSnapshot is true between Host.StartSnapshot and FinishSnapshot.
 	isSendingSnapshot bool
-	// checksRecordedBarrier is that of the peer's last pollRequest.
-	checksRecordedBarrier bool
 }
 
 // NewCore returns the Core for an opened disk.

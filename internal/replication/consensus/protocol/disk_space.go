@@ -3,7 +3,6 @@ package protocol
 import (
 	"slices"
 
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus/membership"
 )
@@ -74,28 +73,6 @@ func (c *Core) failUnaffordableProposals(sequence uint64, limits capacity.Limits
 	}
 }
 
-// isChargedByLeader is false while the leader may be of release 0.3.0.
-func (c *Core) isChargedByLeader() bool {
-	return c.leading != nil || c.known.GetFormat() >= version.Format4
-}
-
-// checkOwnCredit lets this member's disk stand for all, for the deletions that no leader charges.
-func (c *Core) checkOwnCredit(charge capacity.Amounts) error {
-	charge[capacity.Put] = 0
-	if c.isChargedByLeader() || c.diskCredit.CreditBytes == nil || charge == (capacity.Amounts{}) {
-		return nil
-	}
-	limits := capacity.Limits{AvailableBytes: *c.diskCredit.CreditBytes, MaxBytes: *c.diskCredit.CreditBytes}
-	pending := sumCharges(c.proposals.unsent)
-	for _, batch := range c.proposals.inFlight {
-		pending.AddAmounts(sumCharges(batch.proposals))
-	}
-	for class := range limits.AvailableBytes {
-		limits.AvailableBytes[class] -= pending.GetTotalBytes()
-	}
-	return limits.DeductCharge(charge)
-}
-
 func sumCharges(proposals []*Proposal) (charge capacity.Amounts) {
 	for _, proposal := range proposals {
 		charge.AddAmounts(proposal.Charge)
@@ -103,12 +80,8 @@ func sumCharges(proposals []*Proposal) (charge capacity.Amounts) {
 	return charge
 }
 
-func (c *Core) newForward(batch *sentBatch) forward {
-	message := forward{Term: batch.term, Batch: batch.encoded}
-	if c.isChargedByLeader() {
-		message.Charge = sumCharges(batch.proposals)
-	}
-	return message
+func (b *sentBatch) newForward() forward {
+	return forward{Term: b.term, Batch: b.encoded, Charge: sumCharges(b.proposals)}
 }
 
 // isCommitBlockedByFullDisks reports whether this member leads, a voter's disk is exhausted, and the voters that can store an entry are no majority.

@@ -118,7 +118,7 @@ func mayBeReplacedWithoutEpoch(known membership.State, epoch raftlog.EntryID) bo
 	return known.GetFinalClusterID() != 0 && known.FoundingTime == 0 && len(known.GetVoterIDs()) > 1 && epoch == raftlog.EntryID{}
 }
 
-// recoverWithoutEpoch follows the upgrade to Format5, for which every member has just run. It covers a process that has started at
+// recoverWithoutEpoch follows an upgrade above version.MinPeerFormat, for which every member has just run. It covers a process that has started at
 // an earlier format than Format3: all members were stopped for that upgrade, and a majority must be able to resume.
 func (c *Core) recoverWithoutEpoch() {
 	if c.recovery.isVerified && mayBeReplacedWithoutEpoch(c.known, c.recovery.epoch) {

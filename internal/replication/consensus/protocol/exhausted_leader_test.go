@@ -2,35 +2,7 @@ package protocol
 
 import (
 	"testing"
-
-	"github.com/stretchr/testify/require"
-
-	"levee.example/levee/internal/base/version"
 )
-
-func TestExhaustedLeaderTransfersLeadershipBeforeFormat4(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(scenarioSeedCount) {
-		_, err := simulate(*firstSeed+seed, 3, ruleNone, func(s *simulation) {
-			m := s.machines
-			m[1].maxFormat = version.Format3
-			s.startWithLeader(m[0])
-			term := m[0].getCore().term
-			applyToAll(func(m *machine) { m.setDiskSpace(DiskSpaceExhausted) }, m[1], m[2])
-			s.runFor(electionTime)
-			m[0].setDiskSpace(DiskSpaceExhausted)
-			s.runFor(5 * electionTime)
-			s.check(m[0].getCore().term == term, "the leadership has moved between exhausted voters")
-			m[2].setDiskSpace(DiskSpaceAvailable)
-			s.check(s.runUntil(electionTime, m[2].isLeader), "the voter with disk space does not lead")
-			m[1].setDiskSpace(DiskSpaceAvailable)
-			m[2].commitWrites(3, 10)
-			m[0].setDiskSpace(DiskSpaceAvailable)
-			s.healAndVerify()
-		})
-		require.NoError(t, err)
-	}
-}
 
 func TestExhaustedLeaderLeavesDespiteRecentTransfers(t *testing.T) {
 	t.Parallel()

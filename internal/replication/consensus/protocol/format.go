@@ -14,7 +14,7 @@ func CheckPeerFormat(known membership.State, peerMaxFormat version.Format) error
 	switch supported := version.ResolveFormat(peerMaxFormat); {
 	case supported < version.MinPeerFormat:
 		return fmt.Errorf("a member of release %s cannot connect to one that supports only format version %d: upgrade its levee binary. "+
-			"A rolling upgrade starts from release 0.3.0. From an earlier release, upgrade every member to 0.3.0 first, or stop all members and start them with %[1]s",
+			"A rolling upgrade starts from release 0.5.0. From an earlier release, upgrade every member to 0.5.0 first, or stop all members and start them with %[1]s",
 			version.Levee, supported)
 	case supported < known.GetFormat():
 		return fmt.Errorf("the cluster uses format version %d, and the connecting member supports at most version %d: upgrade its levee binary",

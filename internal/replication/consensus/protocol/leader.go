@@ -44,8 +44,6 @@ type leaderState struct {
 	selector     *leadership.Selector
 	// operatorTransferee is the member that an operator has asked to lead, or zero.
 	operatorTransferee NodeID
-	// nextDiskTransferAt is the first tick at which transferFromUnfitDisk may start another transfer.
-	nextDiskTransferAt int64
 
 	// countsDemotedVoter is true from an election with unanimousCampaign.needsDemotedVoter until this leader proposes a demotion.
 	countsDemotedVoter bool
@@ -161,7 +159,6 @@ func (c *Core) tickLeader() {
 		return
 	}
 	c.tickSelector()
-	c.transferFromUnfitDisk()
 	if c.now%TicksPerHeartbeat == 0 {
 		c.promoteJoiningMembers()
 		c.reviewDemotions()

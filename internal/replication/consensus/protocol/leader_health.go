@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/leadership"
 )
 
@@ -52,8 +51,7 @@ type monitorHost Core
 
 func (h *monitorHost) GetMemberState() leadership.MemberState {
 	c := (*Core)(h)
-	// A member of an earlier release closes the connection at a message of an unknown kind.
-	if c.known.GetFormat() < version.Format4 || !c.cluster.IsVoter(c.id) {
+	if !c.cluster.IsVoter(c.id) {
 		return leadership.MemberState{}
 	}
 	return leadership.MemberState{

@@ -2,8 +2,6 @@ package protocol
 
 import (
 	"testing"
-
-	"levee.example/levee/internal/base/version"
 )
 
 // With the default flags, a tick is 25 ms and the election timeout 1 s.
@@ -62,22 +60,6 @@ func TestHealthyClusterSendsNoProbes(t *testing.T) {
 		syncCounter := m[0].GetState().SyncCounter
 		s.runFor(3 * secondTime)
 		s.check(m[0].GetState().SyncCounter == syncCounter, "the idle leader has synced its log")
-	})
-}
-
-func TestClusterWithAnEarlierReleaseSendsNoProbes(t *testing.T) {
-	useFormat3OnLastMachine := func(m *machine) {
-		if m == m.simulation.machines[2] {
-			m.maxFormat = version.Format3
-		}
-	}
-	runWithDefaultTimeouts(t, 3, useFormat3OnLastMachine, func(s *simulation, m []*machine) {
-		s.forbidHealthMessages()
-		m[0].syncTime = secondTime / 2
-		s.runWithRequests(3*secondTime, m...)
-		s.moveLeadership(m[2])
-		m[2].isPaused = true
-		m[1].commitWrites(1, 10)
 	})
 }
 

@@ -7,7 +7,7 @@ import (
 	"levee.example/levee/internal/replication/leadership"
 )
 
-// operatorTransferContext is the context of a MsgTimeoutNow whose receiver an operator has chosen. Earlier releases ignore it.
+// operatorTransferContext is the context of a MsgTimeoutNow whose receiver an operator has chosen.
 const operatorTransferContext = "operator"
 
 // stepDownElectionTimeouts is how long a leader that steps down starts no election, which its longer log could win.

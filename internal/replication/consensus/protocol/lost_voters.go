@@ -90,13 +90,6 @@ func (c *Core) listFullDisksBlockingRemoval(complete *recovery.Poll, candidateID
 	return exhaustedIDs
 }
 
-// hasIgnoredRecordedBarrier reports whether the log in voteRequest ends before RecordedBarrier, and the poll of candidateID has not checked that.
-// Such a candidate may be a removed voter that has not waited for the demoted one. Any other knows which voters have answered or are waived.
-func (c *Core) hasIgnoredRecordedBarrier(candidateID NodeID, voteRequest *raftpb.Message) bool {
-	lastEntry := raftlog.EntryID{Index: voteRequest.GetIndex(), Term: voteRequest.GetLogTerm()}
-	return !c.getPeer(candidateID).checksRecordedBarrier && isOlder(lastEntry, c.RecordedBarrier) && c.enforcesRule(ruleRecordedBarrier)
-}
-
 // failRequestsOfEarlierTerms runs at an admission with CountsDemotedVoter. The entries of those requests commit before the removals.
 func (c *Core) failRequestsOfEarlierTerms(term uint64) {
 	c.failBatches(ErrLeaderChanged, func(batch *sentBatch) bool { return batch.term < term })

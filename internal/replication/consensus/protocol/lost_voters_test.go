@@ -117,17 +117,6 @@ func returnAfterDeclaration(replaceDirectory func(*machine, directoryImage)) fun
 	}
 }
 
-// returnEarlierReleaseAfterDeclaration makes the polls of the lost voter ignore RecordedBarrier.
-func returnEarlierReleaseAfterDeclaration(replaceDirectory func(*machine, directoryImage)) func(*simulation, []*machine) {
-	return func(s *simulation, m []*machine) {
-		// The lost voter has the lowest ID, and so wins a tie between the logs.
-		reversed := []*machine{m[2], m[1], m[0]}
-		s.moveLeadership(m[2])
-		m[0].omittedRule = ruleRecordedBarrier
-		returnAfterDeclaration(replaceDirectory)(s, reversed)
-	}
-}
-
 // declareLostBesideFullDisk starts the declared voter after the declaration has ended.
 func declareLostBesideFullDisk(s *simulation, m []*machine) {
 	full, declared := m[1], m[len(m)/2+1:]

@@ -43,7 +43,7 @@ const (
 	kindHealthReport
 )
 
-// kindChargedForward is a forward with a Charge, from Format4.
+// kindChargedForward is a forward with a Charge.
 const kindChargedForward messageKind = 30
 
 // raftMessage carries a message of the Raft library.
@@ -86,10 +86,10 @@ type followerStatus struct {
 	MaxFormat version.Format `json:",omitempty"`
 	DiskSpace DiskSpace      `json:",omitempty"`
 	capacity.Credit
-	// ReplacementBytes asks for a replacementOffer of at most that size, and HasDiscardedData for the snapshot. Both are from Format4.
+	// ReplacementBytes asks for a replacementOffer of at most that size, and HasDiscardedData for the snapshot.
 	ReplacementBytes int64 `json:",omitempty"`
 	HasDiscardedData bool  `json:",omitempty"`
-	// SnapshotBytes estimates the snapshot that the sender could send. It is zero before release 0.5.0.
+	// SnapshotBytes estimates the snapshot that the sender could send.
 	SnapshotBytes int64 `json:",omitempty"`
 	// HeardIDs are the voters that this voter has heard within Config.DemotionTicks. HasDemotionUptime is true once its process has run for that long.
 	HeardIDs          []NodeID `json:",omitempty"`
@@ -164,13 +164,13 @@ type pollRequest struct {
 	Committed raftlog.EntryID
 	// Epoch is the receiver's latest barrier in the sender's log.
 	Epoch raftlog.EntryID `json:",omitzero"`
-	// ChecksRecordedBarrier is false if the sender ignores pollResponse.RecordedBarrier, as releases before 0.5.0 do.
+	// ChecksRecordedBarrier is always true. Without it, a voter of release 0.5.0 checks pollResponse.RecordedBarrier against the vote request.
 	ChecksRecordedBarrier bool `json:",omitempty"`
 }
 
 type pollResponse recovery.Response
 
-// healthProbe and healthReport are sent between voters, from Format4.
+// healthProbe and healthReport are sent between voters.
 type (
 	healthProbe  leadership.Probe
 	healthReport leadership.Report

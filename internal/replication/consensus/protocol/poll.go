@@ -60,7 +60,7 @@ func (c *Core) tickPoll() {
 	}
 	for _, id := range current.ListMissingVoters(func(id NodeID) bool { return id == c.id }) {
 		c.host.Send(id, pollRequest{
-			Nonce: current.Nonce, Committed: c.getCommittedEntry(), Epoch: c.getEpoch(id), ChecksRecordedBarrier: c.enforcesRule(ruleRecordedBarrier),
+			Nonce: current.Nonce, Committed: c.getCommittedEntry(), Epoch: c.getEpoch(id), ChecksRecordedBarrier: true,
 		})
 	}
 	c.handlePollResponse(c.id, c.Incarnation, c.newPollResponse(current.Nonce))
@@ -101,7 +101,6 @@ func (c *Core) learnCommittedEntry(committed raftlog.EntryID) {
 }
 
 func (c *Core) handlePollRequest(from NodeID, request pollRequest) {
-	c.getPeer(from).checksRecordedBarrier = request.ChecksRecordedBarrier
 	c.observeOwnEpoch(request.Epoch)
 	c.learnCommittedEntry(request.Committed)
 	if !c.hasUnreplicatedConflict() {
@@ -264,11 +263,6 @@ func (c *Core) describeMembers(ids []NodeID) string {
 }
 
 func (c *Core) stepVoteRequest(from NodeID, request raftMessage) {
-	if request.PolledIncarnation != 0 && c.hasIgnoredRecordedBarrier(from, request.Message) {
-		c.Logger.Warn("refusing a vote, because the candidate lacks a committed entry and runs a release before 0.5.0: start the missing voters, or upgrade the candidate",
-			"candidate", from, "last_index", request.GetIndex(), "recorded_barrier_index", c.RecordedBarrier.Index)
-		return
-	}
 	if request.PolledIncarnation != 0 && c.isLastEntrySuperseded() {
 		// The poll has compared the logs without the superseded entries, for which the library would refuse the vote.
 		request.Index, request.LogTerm = new(c.lastEntry.Index), new(c.lastEntry.Term)

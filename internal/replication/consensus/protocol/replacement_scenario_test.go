@@ -97,7 +97,7 @@ func startOriginalWithoutEpoch(storedFormat version.Format) func(*simulation, []
 		moved := s.replaceMachine(m[2])
 		moved.witness = m[2].witness
 		applyToAll((*machine).start, m[0], m[1], moved)
-		s.waitUntil("the format is raised", func() bool { return s.cluster.GetFormat() >= version.Format5 })
+		s.waitUntil("the format is raised", func() bool { return s.cluster.GetFormat() == version.MaxFormat })
 		s.runFor(5 * electionTime)
 		moved.commitWrites(1, 10)
 		m[2].start()

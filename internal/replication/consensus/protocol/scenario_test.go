@@ -112,8 +112,6 @@ func listScenarios() []scenario {
 		{"only the demoted voter keeps the entries of a declaration", 3, ruleSupersededEntries, rollBackBeforeBarrierCommits},
 		{"removed voter returns to an old disk", 3, ruleRecordedBarrier, returnAfterDeclaration((*machine).replaceDirectory)},
 		{"removed voter returns to an empty disk", 3, ruleRecordedBarrier, returnAfterDeclaration(wipeFounderDisk)},
-		{"removed voter of an earlier release returns to an old disk", 3, ruleNone, returnEarlierReleaseAfterDeclaration((*machine).replaceDirectory)},
-		{"removed voter of an earlier release returns to an empty disk", 3, ruleNone, returnEarlierReleaseAfterDeclaration(wipeFounderDisk)},
 		{"voter is declared lost beside a full disk", 3, ruleNone, declareLostBesideFullDisk},
 		{"two voters are declared lost beside a full disk", 5, ruleNone, declareLostBesideFullDisk},
 		{"disk fills after the election of a declaration", 3, ruleNone, fillDiskDuringDeclaration},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
 )
 
@@ -43,7 +44,8 @@ func (c *Core) GetAppliedIndex() uint64 { return c.applied.Index }
 // IsServing reports whether the member may answer clients.
 func (c *Core) IsServing() bool {
 	self, _ := c.known.GetMember(c.id)
-	return c.recovery.isVerified && c.cluster.GetFinalClusterID() != 0 && self.HasStarted && c.applied.Index >= c.startCommit.Index
+	return c.recovery.isVerified && c.cluster.GetFinalClusterID() != 0 && self.HasStarted && c.applied.Index >= c.startCommit.Index &&
+		c.cluster.GetFormat() >= version.MinPeerFormat
 }
 
 // GetStatus returns the current Status.
@@ -76,6 +78,9 @@ func (c *Core) findWaitingReason() string {
 		return "no write can commit, because the voters that run and have disk space are no majority: start the missing voters, or free space on the full disks"
 	case c.leader != 0 && c.IsServing():
 		return ""
+	case c.leader != 0 && c.known.GetFinalClusterID() != 0 && c.known.GetFormat() < version.MinPeerFormat:
+		return fmt.Sprintf("the cluster has format version %d, and this member serves from version %d: upgrade the members that run a release before 0.5.0",
+			c.known.GetFormat(), version.MinPeerFormat)
 	case c.leader != 0:
 		return fmt.Sprintf("catching up with the leader %s: applied index %d", c.known.DescribeMember(c.leader), c.applied.Index)
 	case c.applied.Index < c.startCommit.Index:

@@ -56,7 +56,7 @@ func (c *Core) ArbitrateAcceptor(id NodeID, peer Credentials) {
 func newCaller(peer Credentials, dialsVoter bool) identity.Caller {
 	return identity.Caller{
 		NodeID: peer.NodeID, ClusterID: peer.ClusterID, HasLeader: peer.HasLeader, CanVote: peer.History.CanVote,
-		VoterCount: len(peer.History.Voters), DialsVoter: dialsVoter, CanBeSuspended: peer.MaxFormat >= version.MinPeerFormat,
+		VoterCount: len(peer.History.Voters), DialsVoter: dialsVoter, CanBeSuspended: peer.MaxFormat >= version.Format3,
 		PredecessorIDs: peer.History.PredecessorIDs, FoundingPredecessorID: peer.History.FoundingPredecessorID,
 	}
 }

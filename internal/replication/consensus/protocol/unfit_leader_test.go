@@ -5,43 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"levee.example/levee/internal/base/version"
 )
-
-func limitLastMachineToFormat3(m *machine) {
-	if machines := m.simulation.machines; m == machines[len(machines)-1] {
-		m.maxFormat = version.Format3
-	}
-}
-
-func TestLeaderWithAHungDiskLeavesBesideAMemberOfFormat3(t *testing.T) {
-	runWithDefaultTimeouts(t, 3, limitLastMachineToFormat3, func(s *simulation, m []*machine) {
-		m[0].isDiskStalled = true
-		s.runWithRequests(normalLatencyTimeout, m[1])
-		s.check(!m[0].isLeader(), "the member with the hung disk still leads")
-		m[1].commitWrites(1, 10)
-	})
-}
-
-func TestLeaderStaysBesideAMemberOfFormat3IfAllDisksAreSlow(t *testing.T) {
-	runWithDefaultTimeouts(t, 3, limitLastMachineToFormat3, func(s *simulation, m []*machine) {
-		applyToAll(func(m *machine) { m.syncTime = 4 * secondTime }, m...)
-		s.requireNoElection(func() { s.runWithRequests(30*secondTime, m[1]) })
-	})
-}
-
-func TestNearlyFullLeaderLeavesBesideAMemberOfFormat3(t *testing.T) {
-	runWithDefaultTimeouts(t, 3, limitLastMachineToFormat3, func(s *simulation, m []*machine) {
-		applyToAll(func(m *machine) { m.setDiskSpace(DiskSpaceLow) }, m[1], m[2])
-		s.runFor(secondTime)
-		m[0].setDiskSpace(DiskSpaceLow)
-		s.requireNoElection(func() { s.runFor(12 * secondTime) })
-		m[1].setDiskSpace(DiskSpaceAvailable)
-		s.check(s.runUntil(secondTime, m[1].isLeader), "the voter with disk space does not lead")
-		applyToAll(func(m *machine) { m.setDiskSpace(DiskSpaceAvailable) }, m...)
-	})
-}
 
 // The simulation checks the size of the queue after each step. No other voter can take over.
 func TestLeaderWithAHungDiskQueuesBoundedOutput(t *testing.T) {
