@@ -9,7 +9,7 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 )
 
-// watcherGroup holds the watchers of one key range, and is a node of the intervalIndex.
+// watcherGroup holds the watchers of one key range and one eventTypes, and is a node of the intervalIndex.
 type watcherGroup struct {
 	// keyRange is immutable.
 	keyRange mvcc.KeyRange

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"levee.example/levee/internal/read/watch/history"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -20,7 +21,7 @@ func TestIntervalIndexEqualsLinearSearch(t *testing.T) {
 		}
 		return key
 	}
-	var index intervalIndex
+	var index watcherIndex
 	var m matcher
 	var watchers []*watcher
 	removeWatcher := func() {
@@ -31,7 +32,7 @@ func TestIntervalIndexEqualsLinearSearch(t *testing.T) {
 	keyRanges := map[*watcher]mvcc.KeyRange{}
 	for id := range int64(4000) {
 		if keyRange := mvcc.NewKeyRange(drawKey(), [][]byte{nil, {0}, drawKey(), drawKey()}[random.IntN(4)]); !keyRange.IsEmpty() {
-			w := &watcher{id: id}
+			w := &watcher{id: id, filter: history.Filter{OmitsPuts: random.IntN(3) == 0, OmitsDeletes: random.IntN(3) == 0, IncludesPrevious: random.IntN(8) == 0}}
 			index.add(w, keyRange)
 			watchers, keyRanges[w] = append(watchers, w), keyRange
 		}
@@ -40,16 +41,20 @@ func TestIntervalIndexEqualsLinearSearch(t *testing.T) {
 		}
 
 		events, expectedSpans, expectedIndexes := make([]mvcc.Event, random.IntN(8)), map[int64]eventSpan{}, []int(nil)
+		var expectedPreviousIndexes []int
 		for i := range events {
-			events[i].Version.Key = drawKey()
+			events[i].Version.Key, events[i].IsDelete = drawKey(), random.IntN(2) == 0
 			for _, w := range watchers {
-				if keyRanges[w].Contains(events[i].Version.Key) {
+				if isOmitted := w.filter.OmitsPuts && !events[i].IsDelete || w.filter.OmitsDeletes && events[i].IsDelete; !isOmitted && keyRanges[w].Contains(events[i].Version.Key) {
 					span, isMatched := expectedSpans[w.id]
 					if !isMatched {
 						span.firstIndex = uint16(i)
 					}
 					expectedSpans[w.id] = eventSpan{eventCount: span.eventCount + 1, firstIndex: span.firstIndex, lastIndex: uint16(i)}
 					expectedIndexes = append(expectedIndexes, i)
+					if w.filter.IncludesPrevious {
+						expectedPreviousIndexes = append(expectedPreviousIndexes, i)
+					}
 				}
 			}
 		}
@@ -63,6 +68,7 @@ func TestIntervalIndexEqualsLinearSearch(t *testing.T) {
 		require.True(t, maps.Equal(expectedSpans, actualSpans), "expected %v, got %v", expectedSpans, actualSpans)
 		require.Len(t, expectedSpans, visitCount)
 		require.Equal(t, slices.Compact(expectedIndexes), append([]int(nil), m.matched.getIndexes()...))
+		require.Equal(t, slices.Compact(expectedPreviousIndexes), append([]int(nil), m.previousMatched.getIndexes()...))
 
 		watcherCount := 0
 		index.visitAll(func(group *watcherGroup) { watcherCount += len(group.watchers) })

@@ -30,9 +30,9 @@ type matcher struct {
 	// matched has the events of all groups, and previousMatched those of the groups that need previous values.
 	matched, previousMatched eventSet
 
-	// sortedIndexes has the indexes of events in key order. A rank is an index into it.
+	// sortedIndexes has the indexes of the events that the current intervalIndex selects, in key order. A rank is an index into it.
 	sortedIndexes []int
-	// spans is a segment tree: the leaf of a rank is spans[len(events)+rank], and spans[i] merges spans[2*i] and spans[2*i+1].
+	// spans is a segment tree: the leaf of a rank is spans[len(sortedIndexes)+rank], and spans[i] merges spans[2*i] and spans[2*i+1].
 	spans []eventSpan
 	// The ranges that remain to be visited contain no rank below startRank.
 	startRank int
@@ -48,7 +48,7 @@ type eventSet struct {
 }
 
 func (s *eventSet) resetEvents(eventCount int) {
-	s.isMember, s.coveredRank = slices.Grow(s.isMember[:0], eventCount)[:eventCount], 0
+	s.isMember = slices.Grow(s.isMember[:0], eventCount)[:eventCount]
 	clear(s.isMember)
 }
 
@@ -70,20 +70,15 @@ func (s *eventSet) getIndexes() []int {
 	return s.indexes
 }
 
-// matchGroups calls visit once for each group of index that contains a key of events, and sets matched and previousMatched.
-func (m *matcher) matchGroups(index *intervalIndex, events []mvcc.Event, visit func(*watcherGroup, eventSpan)) {
+// matchGroups calls visit once for each group of index that selects one of events, and sets matched and previousMatched.
+func (m *matcher) matchGroups(index *watcherIndex, events []mvcc.Event, visit func(*watcherGroup, eventSpan)) {
 	m.events = events
 	m.matched.resetEvents(len(events))
 	m.previousMatched.resetEvents(len(events))
-	for i := range events {
-		if group := index.keys[string(events[i].Version.Key)]; group != nil {
-			m.matched.isMember[i], m.previousMatched.isMember[i] = true, group.previousWatcherCount > 0
-			m.addMatches(group, newEventSpan(i))
+	for types := range index {
+		if !index[types].isEmpty() {
+			m.matchIntervals(&index[types], eventTypes(types))
 		}
-	}
-	if index.root != nil {
-		m.sortEvents()
-		m.matchSubtree(index.root)
 	}
 	for _, group := range m.groups {
 		visit(group, group.matches)
@@ -91,6 +86,25 @@ func (m *matcher) matchGroups(index *intervalIndex, events []mvcc.Event, visit f
 	}
 	clear(m.groups)
 	m.events, m.groups = nil, m.groups[:0]
+}
+
+// matchIntervals adds the matches of the groups of index with the events that have one of types.
+func (m *matcher) matchIntervals(index *intervalIndex, types eventTypes) {
+	m.sortedIndexes = m.sortedIndexes[:0]
+	for i := range m.events {
+		if !types.contains(&m.events[i]) {
+			continue
+		}
+		m.sortedIndexes = append(m.sortedIndexes, i)
+		if group := index.keys[string(m.events[i].Version.Key)]; group != nil {
+			m.matched.isMember[i], m.previousMatched.isMember[i] = true, m.previousMatched.isMember[i] || group.previousWatcherCount > 0
+			m.addMatches(group, newEventSpan(i))
+		}
+	}
+	if index.root != nil {
+		m.sortEvents()
+		m.matchSubtree(index.root)
+	}
 }
 
 func (m *matcher) addMatches(group *watcherGroup, span eventSpan) {
@@ -101,11 +115,8 @@ func (m *matcher) addMatches(group *watcherGroup, span eventSpan) {
 }
 
 func (m *matcher) sortEvents() {
-	eventCount := len(m.events)
-	m.sortedIndexes, m.startRank = m.sortedIndexes[:0], 0
-	for i := range eventCount {
-		m.sortedIndexes = append(m.sortedIndexes, i)
-	}
+	eventCount := len(m.sortedIndexes)
+	m.startRank, m.matched.coveredRank, m.previousMatched.coveredRank = 0, 0, 0
 	slices.SortFunc(m.sortedIndexes, func(a, b int) int { return bytes.Compare(m.events[a].Version.Key, m.events[b].Version.Key) })
 	m.spans = slices.Grow(m.spans[:0], 2*eventCount)[:2*eventCount]
 	for rank, index := range m.sortedIndexes {
@@ -120,12 +131,12 @@ func (m *matcher) getKey(rank int) []byte { return m.events[m.sortedIndexes[rank
 
 // findRank returns the first rank from startRank on for whose key isBefore is false.
 func (m *matcher) findRank(isBefore func(key []byte) bool) int {
-	return m.startRank + sort.Search(len(m.events)-m.startRank, func(offset int) bool { return !isBefore(m.getKey(m.startRank + offset)) })
+	return m.startRank + sort.Search(len(m.sortedIndexes)-m.startRank, func(offset int) bool { return !isBefore(m.getKey(m.startRank + offset)) })
 }
 
 // matchSubtree visits the ranges in the order of their starts.
 func (m *matcher) matchSubtree(g *watcherGroup) {
-	for ; g != nil && m.startRank < len(m.events) && mvcc.IsBeforeEnd(m.getKey(m.startRank), g.farthest.keyRange.End); g = g.right {
+	for ; g != nil && m.startRank < len(m.sortedIndexes) && mvcc.IsBeforeEnd(m.getKey(m.startRank), g.farthest.keyRange.End); g = g.right {
 		m.matchSubtree(g.left)
 		m.startRank = m.findRank(func(key []byte) bool { return bytes.Compare(key, g.keyRange.Start) < 0 })
 		endRank := m.findRank(func(key []byte) bool { return mvcc.IsBeforeEnd(key, g.keyRange.End) })
@@ -142,7 +153,7 @@ func (m *matcher) matchSubtree(g *watcherGroup) {
 
 // computeSpan returns the span of the ranks [startRank, endRank).
 func (m *matcher) computeSpan(startRank, endRank int) (span eventSpan) {
-	for low, high := len(m.events)+startRank, len(m.events)+endRank; low < high; low, high = (low+1)/2, high/2 {
+	for low, high := len(m.sortedIndexes)+startRank, len(m.sortedIndexes)+endRank; low < high; low, high = (low+1)/2, high/2 {
 		if low%2 == 1 {
 			span = mergeSpans(span, m.spans[low])
 		}
