@@ -33,3 +33,17 @@ func TestPreviousValuesComeFromMemoryWithinTheirPool(t *testing.T) {
 		waitUntil(t, func() bool { return pool.GetUsedBytes() == 0 })
 	}
 }
+
+func TestCatchUpTakesPreviousValuesFromItsOwnEvents(t *testing.T) {
+	t.Parallel()
+	const keyCount, passCount = 1000, 4
+	f := newFixture(t, Options{PreviousValuePool: budget.NewPool("previous_values", 8<<20), Cache: budget.NewFixedCache(256 << 10), MonitorInterval: 10 * time.Millisecond})
+	for range passCount {
+		f.putKeys("key/", keyCount, 300)
+	}
+	waitUntil(t, func() bool { return f.hub.recentRevision.Load() > f.getRevision() })
+	request := newPrefixRequest("key/", 2)
+	request.PrevKv = true
+	require.NoError(t, f.startWatch(request).receiveAll())
+	require.Less(t, f.getCounter("levee_watch_loaded_values_total"), 1.1*passCount*keyCount)
+}

@@ -9,6 +9,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"sync"
@@ -46,12 +47,13 @@ const (
 	maxLiveWorkerCount  = 4
 )
 
-// Options configures a Reader. Only Registerer may be nil.
+// Options configures a Reader. Only PreviousValuePool and Registerer may be nil.
 type Options struct {
-	Store      Store
-	Cache      *budget.Cache
-	Scheduler  Scheduler
-	Registerer prometheus.Registerer
+	Store             Store
+	Cache             *budget.Cache
+	PreviousValuePool *budget.Pool
+	Scheduler         Scheduler
+	Registerer        prometheus.Registerer
 }
 
 // Reader is the cache and its loaders. One goroutine at a time may call the methods with Tail in their names.
@@ -65,6 +67,7 @@ type Reader struct {
 	catchUpLoaders             [fairqueue.High - fairqueue.Low + 1]loader
 	generationCounters         [densityCount]generationCounter
 	loadedEvents, loadedValues prometheus.Counter
+	previousValues             previousValues
 
 	// A block above oversizedBytes has values that only a larger budget accepts. Pinned blocks exceed the cache's
 	// limit, so a loader holds oversizedMutex while it pins such a block with its values, and never reads one ahead.
@@ -76,10 +79,9 @@ type Reader struct {
 	hashSeed       maphash.Seed
 
 	// tail is the newest block, which is pinned. Its events from tailIndex on are those of the last ExtendTail.
-	tail         *block
-	tailIndex    int
-	tailEncoder  encoder
-	newestValues newestValues
+	tail        *block
+	tailIndex   int
+	tailEncoder encoder
 
 	cancel      context.CancelFunc
 	workers     sync.WaitGroup
@@ -96,21 +98,25 @@ func NewReader(options Options, firstRevision mvcc.Revision) *Reader {
 		loadedEvents:   factory.NewCounter(prometheus.CounterOpts{Name: "levee_watch_loaded_events_total", Help: "Events read from the index for watchers that are behind the cache."}),
 		loadedValues:   factory.NewCounter(prometheus.CounterOpts{Name: "levee_watch_loaded_values_total", Help: "Values read from the store and encoded."}),
 	}
-	r.newestValues.values, r.tailEncoder.newestValues = map[mvcc.Sequence][]byte{}, &r.newestValues
+	pool := cmp.Or(options.PreviousValuePool, budget.NewPool("previous_values", 0))
+	r.previousValues = previousValues{pool: pool, live: newValueTable(pool), catchUp: newValueTable(pool)}
+	r.tailEncoder.previousValues = r.previousValues.live
+	r.ResizePreviousValues(false)
 	r.RestartTail(mvcc.Sequence{Revision: firstRevision})
 	r.detachCache = options.Cache.Attach(r.cache.setLimit)
 	ctx, cancel := context.WithCancel(context.Background())
 	r.cancel = cancel
-	startLoader := func(l *loader, class admission.Class, workerCount int64) {
+	startLoader := func(l *loader, class admission.Class, workerCount int64, values *valueTable) {
+		l.previousValues = values
 		l.ctx, l.reader, l.scheduler, l.class, l.queue.wakeup = ctx, r, options.Scheduler, class, wait.NewSignal()
 		for range workerCount {
 			r.workers.Go(l.runWorker)
 		}
 	}
-	startLoader(&r.liveLoader, admission.PointRead, min(max(floorBytes/cacheBytesPerWorker, 1), maxLiveWorkerCount))
+	startLoader(&r.liveLoader, admission.PointRead, min(max(floorBytes/cacheBytesPerWorker, 1), maxLiveWorkerCount), r.previousValues.live)
 	// Each has one worker, because passes that advance in parallel never merge.
 	for index := range r.catchUpLoaders {
-		startLoader(&r.catchUpLoaders[index], admission.WatchCatchUp, 1)
+		startLoader(&r.catchUpLoaders[index], admission.WatchCatchUp, 1, r.previousValues.catchUp)
 	}
 	return r
 }
@@ -120,6 +126,7 @@ func (r *Reader) Close() {
 	r.cancel()
 	r.workers.Wait()
 	r.detachCache()
+	r.ResizePreviousValues(false)
 }
 
 func (r *Reader) isOversized(b *block) bool {
@@ -156,15 +163,13 @@ func (r *Reader) ExtendTail(through mvcc.Revision) ([]mvcc.Event, error) {
 // previous values that are in memory, and its values are kept for that purpose. No Query may include the events yet. It leaves any error to a later Load.
 func (r *Reader) EncodeTailEvents(indexes, previousIndexes []int) {
 	e := &r.tailEncoder
+	r.tail.mutex.RLock()
 	for _, index := range indexes {
-		e.selectPart(getPartIndex(r.tailIndex+index, currentPart))
+		e.selectParts(r.tail, r.tailIndex+index, &Filter{})
 	}
-	e.retained = bitmap{}
 	for _, index := range previousIndexes {
-		if !r.tail.events[r.tailIndex+index].IsDelete {
-			e.retained.addIndex(getPartIndex(r.tailIndex+index, currentPart))
-		}
+		e.selectParts(r.tail, r.tailIndex+index, &Filter{IncludesPrevious: true})
 	}
+	r.tail.mutex.RUnlock()
 	_ = e.encodeSelectedParts(r, r.tail, false)
-	r.encodePreviousValues(previousIndexes)
 }
