@@ -119,6 +119,12 @@ func (c *cache) setLimit(limitBytes int64) (usedBytes int64) {
 	return c.getUsedBytesLocked()
 }
 
+func (c *cache) getLimitBytes() int64 {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.limitBytes
+}
+
 func (c *cache) getUsedBytesLocked() int64 { return c.sizeBytes + c.segments.sizeBytes.Load() }
 
 func (c *cache) insertSegment(s *segment) {

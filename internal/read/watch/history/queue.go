@@ -53,8 +53,8 @@ func (q *queue) dropCanceledLocked() {
 	q.entries, q.canceledCount = slices.DeleteFunc(q.entries, func(entry queueEntry) bool { return entry.load.isCanceled.Load() }), 0
 }
 
-// selectEntry returns the entry to serve next, without removing it.
-func (q *queue) selectEntry() (selected queueEntry, exists bool) {
+// takeEntries removes the entry to serve next, with those that wait for the following revisionCount revisions. It appends them all to taken.
+func (q *queue) takeEntries(taken []queueEntry, revisionCount mvcc.Revision) (selected queueEntry, _ []queueEntry) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for ; len(q.entries) > 0; q.dropCanceledLocked() {
@@ -66,23 +66,44 @@ func (q *queue) selectEntry() (selected queueEntry, exists bool) {
 		}
 		if !selected.load.isCanceled.Load() {
 			q.nextGeneration = selected.generation + 1
-			return selected, true
+			return selected, q.removeEntriesLocked(taken, selected.from, mvcc.Sequence{Revision: selected.from.Revision + revisionCount})
 		}
 	}
 	q.entries = nil
-	return selected, false
+	return queueEntry{}, taken
 }
 
-// removeEntries moves the entries that wait for a sequence in [first, end) to the end of removed.
-func (q *queue) removeEntries(removed []queueEntry, first, end mvcc.Sequence) []queueEntry {
+// exchangeEntries returns the entries, of taken and of the queue, that wait for a sequence in [first, end). The others of taken return to the front of the queue.
+func (q *queue) exchangeEntries(taken []queueEntry, first, end mvcc.Sequence) []queueEntry {
+	var returned []queueEntry
+	taken = slices.DeleteFunc(taken, func(entry queueEntry) bool {
+		isReturned := !entry.isWaitingIn(first, end)
+		if isReturned {
+			returned = append(returned, entry)
+		}
+		return isReturned
+	})
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.entries = slices.Insert(q.entries, 0, returned...)
+	return q.removeEntriesLocked(taken, first, end)
+}
+
+func (e *queueEntry) isWaitingIn(first, end mvcc.Sequence) bool {
+	return first.Compare(e.from) <= 0 && e.from.Compare(end) < 0
+}
+
+// removeEntriesLocked moves the entries that wait for a sequence in [first, end) to the end of removed, and wakes a worker for the others.
+func (q *queue) removeEntriesLocked(removed []queueEntry, first, end mvcc.Sequence) []queueEntry {
 	q.entries = slices.DeleteFunc(q.entries, func(entry queueEntry) bool {
-		isRemoved := first.Compare(entry.from) <= 0 && entry.from.Compare(end) < 0
+		isRemoved := entry.isWaitingIn(first, end)
 		if isRemoved {
 			removed = append(removed, entry)
 		}
 		return isRemoved
 	})
+	if len(q.entries) > 0 {
+		q.wakeup.Notify()
+	}
 	return removed
 }

@@ -23,9 +23,9 @@ func TestQueueOrder(t *testing.T) {
 			q.addEntries(queueEntry{load: new(Load), from: mvcc.Sequence{Revision: testCase.revisions[index]}, generation: generation})
 		}
 		var revisions []mvcc.Revision
-		for entry, exists := q.selectEntry(); exists; entry, exists = q.selectEntry() {
+		for entry, taken := q.takeEntries(nil, 15); len(taken) > 0; entry, taken = q.takeEntries(nil, 15) {
 			revisions = append(revisions, entry.from.Revision)
-			q.removeEntries(nil, entry.from, entry.from.GetSuccessor())
+			require.Equal(t, []queueEntry{entry}, q.exchangeEntries(taken, entry.from, entry.from.GetSuccessor()), name)
 		}
 		require.Equal(t, testCase.expectedRevisions, revisions, name)
 	}

@@ -5,7 +5,7 @@
 // wait. After a miss, the caller starts a Load, and reads again when it is done.
 // One load serves every caller that waits for the same block.
 //
-// Lock order: loader.selectionMutex, Reader.oversizedMutex or Reader.segmentMutexes, block.loadMutex, queue.mutex, cache.mutex, block.mutex.
+// Lock order: Reader.oversizedMutex or Reader.segmentMutexes, block.loadMutex, queue.mutex, cache.mutex, block.mutex.
 package history
 
 import (
@@ -107,14 +107,14 @@ func NewReader(options Options, firstRevision mvcc.Revision) *Reader {
 	ctx, cancel := context.WithCancel(context.Background())
 	r.cancel = cancel
 	startLoader := func(l *loader, class admission.Class, workerCount int64, values *valueTable) {
-		l.previousValues = values
+		l.previousValues, l.readAheadSlots = values, make(chan struct{}, maxReadAheadCount)
 		l.ctx, l.reader, l.scheduler, l.class, l.queue.wakeup = ctx, r, options.Scheduler, class, wait.NewSignal()
 		for range workerCount {
 			r.workers.Go(l.runWorker)
 		}
 	}
 	startLoader(&r.liveLoader, admission.PointRead, min(max(floorBytes/cacheBytesPerWorker, 1), maxLiveWorkerCount), r.previousValues.live)
-	// Each has one worker, because passes that advance in parallel never merge.
+	// Each has one worker, because passes that advance in parallel never merge. readAhead divides the work of one pass instead.
 	for index := range r.catchUpLoaders {
 		startLoader(&r.catchUpLoaders[index], admission.WatchCatchUp, 1, r.previousValues.catchUp)
 	}

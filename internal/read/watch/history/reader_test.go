@@ -185,7 +185,7 @@ func TestCanceledLoadsDoNotAccumulate(t *testing.T) {
 		queue := &s.getLoader(&Load{Generation: Live + 1}).queue
 		queue.mutex.Lock()
 		defer queue.mutex.Unlock()
-		assert.Len(t, queue.entries, 1)
+		assert.LessOrEqual(t, len(queue.entries), 1)
 	})
 }
 
