@@ -28,6 +28,6 @@ func newRootCommand() *cobra.Command {
   levee-bench verify               # check the guarantees under faults`,
 		SilenceUsage: true,
 	}
-	root.AddCommand(newStormCommand(), newJoinCommand(), newCatchUpCommand(), newCompareCommand(), newWritesCommand(), newRooflineServerCommand(), newOverloadCommand(), newLoadProcessCommand(), newVerifyCommand(), newAvailabilityCommand(), newSitesCommand(), newClientProcessCommand())
+	root.AddCommand(newStormCommand(), newJoinCommand(), newCatchUpCommand(), newWatchCatchUpCommand(), newCompareCommand(), newWritesCommand(), newRooflineServerCommand(), newOverloadCommand(), newLoadProcessCommand(), newVerifyCommand(), newAvailabilityCommand(), newSitesCommand(), newClientProcessCommand())
 	return root
 }

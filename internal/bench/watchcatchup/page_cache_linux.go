@@ -1,0 +1,11 @@
+package watchcatchup
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func dropCleanPages(file *os.File) error {
+	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+}
