@@ -47,7 +47,7 @@ func listAnchors(content string) (anchors []string) {
 }
 
 func TestRelativeLinksResolve(t *testing.T) {
-	pages := readPages(t, "README.md", "CONTRIBUTING.md", "docs/*.md", "docs/*/*.md", "docs/*/*/*.md", "journal/*.md", "journal/*/*.md")
+	pages := readPages(t, "*.md", "docs/*.md", "docs/*/*.md", "docs/*/*/*.md", "journal/*.md", "journal/*/*.md")
 	for pagePath, content := range pages {
 		prose := codeSpanPattern.ReplaceAllString(codeBlockPattern.ReplaceAllString(content, ""), "")
 		for _, link := range linkPattern.FindAllStringSubmatch(prose, -1) {
