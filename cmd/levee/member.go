@@ -24,8 +24,8 @@ const (
 )
 
 func newMemberCommand() *cobra.Command {
-	command := &cobra.Command{Use: "member", Short: "Change members without a leader", Example: "  levee member declare-lost c --yes"}
-	command.AddCommand(newDeclareLostCommand())
+	command := &cobra.Command{Use: "member", Short: "Resize a member, or change members without a leader", Example: "  levee member declare-lost c --yes"}
+	command.AddCommand(newDeclareLostCommand(), newResizeCommand())
 	return command
 }
 

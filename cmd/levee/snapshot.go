@@ -185,6 +185,8 @@ func runWithinBudget[Result any](ctx context.Context, size config.ByteSize, run 
 	var enforcer sync.WaitGroup
 	defer enforcer.Wait()
 	defer cancel()
-	enforcer.Go(func() { plan.Enforce(ctx, slog.New(slog.DiscardHandler), nil) })
+	enforcer.Go(func() {
+		plan.Enforce(ctx, budget.NewTarget(budgetBytes, budgetBytes), slog.New(slog.DiscardHandler), nil)
+	})
 	return run(plan)
 }

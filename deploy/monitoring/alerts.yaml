@@ -18,6 +18,29 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} sheds load to stay in its memory budget."
           description: Find the full pools with `levee status`. Raise the budget, or add read replicas.
+      - alert: LeveeMemoryPressure
+        expr: avg_over_time(levee_memory_thrashing[5m]) > 0.1
+        labels:
+          severity: critical
+        annotations:
+          summary: "The kernel evicts pages that {{ $labels.instance }} uses."
+          description: Its cgroup or its machine lacks memory. Raise the limit, or move other processes away.
+      - alert: LeveeMemoryBudgetReduced
+        expr: levee_memory_usable_bytes / levee_memory_budget_bytes < 0.9
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} can use only {{ $value | humanizePercentage }} of its memory budget."
+          description: Other processes or memory pressure take the rest. Give the member a limit of its own, or set a --memory-budget that fits beside them.
+      - alert: LeveeMemoryLimitUnknown
+        expr: levee_memory_budget_unconfirmed == 1
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} sees no memory limit, and has no --memory-budget."
+          description: It is killed under load if a parent cgroup or the machine has less than its budget. Set either.
       - alert: LeveeRequestsRefused
         expr: rate(levee_pool_refusals_total[2m]) > 0
         for: 5m

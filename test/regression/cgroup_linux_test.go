@@ -12,11 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
 
 	"levee.example/levee/internal/base/cgroupstat"
-	"levee.example/levee/internal/base/wait/waittest"
 	"levee.example/levee/internal/bench/verify/verifytest"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/tools/localcluster"
@@ -75,28 +72,6 @@ func TestBudgetAboveCgroupLimitIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "exceeds the cgroup's memory limit of 256 MiB")
 }
 
-func TestMemberFollowsALoweredCgroupLimit(t *testing.T) {
-	skipWithoutRoot(t)
-	const loweredLimitBytes = 400 * mebibyte
-	f := startMember(t, 1024)
-	require.NoError(t, f.SetMemoryLimit(loweredLimitBytes))
-	hasLoweredHeap := func() bool { return f.getMetric("levee_memory_runtime_limit_bytes") < loweredLimitBytes }
-	require.True(t, waittest.PollCondition(hasLoweredHeap, time.Minute, 20*time.Millisecond), "the Go memory limit exceeds loweredLimitBytes")
-	f.putKeys("/k/", 4_000, 30_000, 20)
-	client := f.newClient(f.address)
-	var lists errgroup.Group
-	for range 3 {
-		lists.Go(func() error {
-			_, err := client.Get(verifytest.NewContext(t), "/k/", clientv3.WithPrefix())
-			return err
-		})
-	}
-	require.NoError(t, lists.Wait())
-	usage, err := f.GetUsage()
-	require.NoError(t, err)
-	require.Zero(t, usage.OOMKillCount)
-}
-
 func skipWithoutRoot(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("creating a cgroup needs root")
@@ -112,21 +87,4 @@ func TestDirtyPagesOfOtherProcessesCauseNoShedding(t *testing.T) {
 	f.putKeys("/k/", chooseSize(2_000, 110_000), 30_000, 20)
 	require.Positive(t, f.getMetric("go_memstats_last_gc_time_seconds"))
 	require.Zero(t, f.getMetric("levee_memory_shedding"))
-}
-
-func TestMemberRestartsBelowTheFixedSizesOfItsBudget(t *testing.T) {
-	skipWithoutRoot(t)
-	const loweredLimitBytes = 256 * mebibyte
-	f := startMember(t, 2048)
-	f.putKeys("/k/", 1, 10, 1)
-	require.NoError(t, f.SetMemoryLimit(loweredLimitBytes))
-	hasLoweredBudget := func() bool { return f.getMetric("levee_memory_budget_bytes") == loweredLimitBytes }
-	require.True(t, waittest.PollCondition(hasLoweredBudget, time.Minute, 20*time.Millisecond), "the budget is not loweredLimitBytes")
-	response, err := f.newClient(f.address).Get(verifytest.NewContext(t), "/k/", clientv3.WithPrefix())
-	require.NoError(t, err)
-	require.Len(t, response.Kvs, 1)
-
-	require.NoError(t, f.SetMemoryLimit(80*mebibyte))
-	require.True(t, waittest.PollCondition(func() bool { return !f.IsRunning() }, time.Minute, 20*time.Millisecond), "the member runs below the minimum budget")
-	require.Contains(t, f.ReadLogTail(), "the cgroup's memory limit was lowered")
 }

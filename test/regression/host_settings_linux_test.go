@@ -2,6 +2,7 @@ package regression
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"syscall"
@@ -13,6 +14,8 @@ import (
 
 	"levee.example/levee/internal/base/wait/waittest"
 	"levee.example/levee/internal/bench/verify/verifytest"
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/tools/localcluster"
 )
 
 func (f *fixture) waitForMetric(name string, expected float64) {
@@ -55,4 +58,22 @@ func TestThreadCountFollowsTheCPULimits(t *testing.T) {
 	}
 	require.NoError(t, unix.SchedSetaffinity(f.GetProcessID(), &mask))
 	f.waitForMetric(threadCountMetric, 2)
+}
+
+func TestMemberWithoutALimitOrABudgetSaysSo(t *testing.T) {
+	t.Parallel()
+	if budget.CheckCgroupLimit(math.MaxInt64/2) != nil {
+		t.Skip("the test's own cgroup has a memory limit")
+	}
+	cluster, err := localcluster.Start(verifytest.NewContext(t), localcluster.Options{
+		MemberCount: 1, Command: verifytest.GetServerCommand(t), DataDirectory: t.TempDir(), ExtraArguments: []string{"--witness-directory=" + t.TempDir()},
+	})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, cluster.Close()) }()
+	f := &fixture{t: t, Member: cluster.GetMembers()[0]}
+	f.waitForMetric("levee_memory_budget_unconfirmed", 1)
+	output, err := f.runLevee("status")
+	require.NoError(t, err, output)
+	require.Contains(t, output, "no memory limit is visible")
+	require.Contains(t, f.readLog(), "no memory limit is visible")
 }

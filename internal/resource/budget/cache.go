@@ -27,12 +27,14 @@ type Cache struct {
 	weight               int64
 	// isBorrower charges the contents like those of a Resident pool, so that no pool waits for their eviction.
 	isBorrower bool
+	// hasFixedMax keeps maxBytes when the budget rises, for an owner that cannot grow beyond its first size.
+	hasFixedMax bool
 
 	// resizeMutex protects resize, and is held during its calls. It precedes ledger.mutex.
 	resizeMutex sync.Mutex
 	resize      ResizeFunc
 
-	// ledger.mutex protects the fields below. floorBytes <= limitBytes <= maxBytes.
+	// ledger.mutex protects the fields below. floorBytes <= limitBytes.
 	limitBytes, usedBytes int64
 	// residentBytes is the measured size of a cache outside the Go heap, where the allocator may keep what was evicted.
 	residentBytes int64
@@ -59,7 +61,7 @@ func NewFixedCache(sizeBytes int64) *Cache {
 // GetFloorBytes returns the smallest limit that the cache is ever given.
 func (c *Cache) GetFloorBytes() int64 { return c.floorBytes }
 
-// GetMaxBytes returns the largest limit that the cache is ever given.
+// GetMaxBytes returns the largest limit that the cache is given while the budget does not rise.
 func (c *Cache) GetMaxBytes() int64 { return c.maxBytes }
 
 // Attach calls resize once, and from then on lets ResizeCaches call it: when the limit
@@ -128,7 +130,7 @@ func (l *Ledger) ResizeCaches(ctx context.Context) {
 		}
 		select {
 		case <-ticker.C:
-			growthBytes = l.sharedBytes / slackDivisor
+			growthBytes = l.sharedBytes.Load() / slackDivisor
 		case <-l.demandRose:
 			growthBytes = 0
 		case <-ctx.Done():
@@ -149,7 +151,7 @@ func (l *Ledger) computeCacheLimits(growthBytes int64) []int64 {
 	}
 	l.plannedDemandBytes = max(demandBytes, l.plannedDemandBytes-growthBytes)
 
-	spareBytes, totalWeight := l.sharedBytes-l.sharedBytes/slackDivisor-l.withheldBytes-l.plannedDemandBytes, int64(0)
+	spareBytes, totalWeight := l.sharedBytes.Load()-l.sharedBytes.Load()/slackDivisor-l.withheldBytes-l.plannedDemandBytes, int64(0)
 	for _, cache := range l.caches {
 		// What one cache has failed to release comes out of the others.
 		spareBytes -= max(cache.getHeldBytesLocked()-cache.limitBytes, 0)
@@ -157,7 +159,11 @@ func (l *Ledger) computeCacheLimits(growthBytes int64) []int64 {
 	}
 	limits := make([]int64, len(l.caches))
 	for index, cache := range l.caches {
-		addedBytes := min(max(spareBytes, 0)*cache.weight/totalWeight, cache.maxBytes-cache.floorBytes)
+		maxBytes := cache.maxBytes
+		if !cache.hasFixedMax && maxBytes > cache.floorBytes {
+			maxBytes = int64(float64(maxBytes) * l.cacheScale)
+		}
+		addedBytes := min(max(spareBytes, 0)*cache.weight/totalWeight, maxBytes-cache.floorBytes)
 		limits[index] = cache.floorBytes + addedBytes
 		// Growth is charged before the cache may use it.
 		l.cachedBytes += max(limits[index]-cache.getChargeLocked(), 0)

@@ -54,14 +54,17 @@ func getDeficitBytes(totalBytes int64, limits cgroupstat.Limits) (deficitBytes i
 
 // CheckCgroupLimit returns an error if the kernel would kill or throttle a process that stays within totalBytes.
 func CheckCgroupLimit(totalBytes int64) error {
-	limits := readOwnLimits()
+	return checkLimits(totalBytes, readOwnLimits(), "lower or omit --memory-budget, or raise the limit")
+}
+
+func checkLimits(totalBytes int64, limits cgroupstat.Limits, advice string) error {
 	if limitBytes := limits.HardBytes; exceedsHardLimit(totalBytes, limits) {
-		return fmt.Errorf("memory budget %s (%d bytes) exceeds the cgroup's memory limit of %s (%d bytes): lower or omit --memory-budget, or raise the limit",
-			humanize.IBytes(uint64(totalBytes)), totalBytes, humanize.IBytes(uint64(limitBytes)), limitBytes)
+		return fmt.Errorf("memory budget %s (%d bytes) exceeds the cgroup's memory limit of %s (%d bytes): %s",
+			humanize.IBytes(uint64(totalBytes)), totalBytes, humanize.IBytes(uint64(limitBytes)), limitBytes, advice)
 	}
 	if limitBytes := limits.ThrottlingBytes; exceedsThrottlingLimit(totalBytes, limits) {
-		return fmt.Errorf("%d%% of the memory budget %s exceed the cgroup's memory.high of %s, above which the kernel stalls the process: lower or omit --memory-budget, or raise memory.high",
-			maxUsedPercent, humanize.IBytes(uint64(totalBytes)), humanize.IBytes(uint64(limitBytes)))
+		return fmt.Errorf("%d%% of the memory budget %s exceed the cgroup's memory.high of %s, above which the kernel stalls the process: %s",
+			maxUsedPercent, humanize.IBytes(uint64(totalBytes)), humanize.IBytes(uint64(limitBytes)), advice)
 	}
 	return nil
 }

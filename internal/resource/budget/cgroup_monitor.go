@@ -9,8 +9,7 @@ import (
 
 // cgroupMonitor follows the limits of the process's cgroup, and measures the cgroup that holds the lowest one.
 type cgroupMonitor struct {
-	logger     *slog.Logger
-	totalBytes int64
+	logger *slog.Logger
 	// own is zero if the process has no cgroup.
 	own cgroupstat.Cgroup
 	// limits is the result of the last successful read, at limitsReadTime.
@@ -20,12 +19,12 @@ type cgroupMonitor struct {
 	isFailing bool
 }
 
-func newCgroupMonitor(logger *slog.Logger, totalBytes int64) *cgroupMonitor {
+func newCgroupMonitor(logger *slog.Logger) *cgroupMonitor {
 	own, err := cgroupstat.FindOwn("memory")
 	if err != nil {
 		logger.Info("cannot find the cgroup, so only the process's own memory is monitored", "error", err)
 	}
-	return &cgroupMonitor{logger: logger, totalBytes: totalBytes, own: own, limits: getAbsentLimits()}
+	return &cgroupMonitor{logger: logger, own: own, limits: getAbsentLimits()}
 }
 
 // measureCgroup returns zero memory if the cgroup cannot be read.
@@ -51,10 +50,6 @@ func (m *cgroupMonitor) refreshLimits() error {
 	limits, err := m.own.ReadLimits()
 	if err != nil {
 		return err
-	}
-	if deficitBytes := getDeficitBytes(m.totalBytes, limits); deficitBytes != getDeficitBytes(m.totalBytes, m.limits) {
-		m.logger.Warn("the cgroup's memory limit has changed the usable part of the memory budget",
-			"limit_bytes", limits.GetLowestBytes(), "usable_bytes", m.totalBytes-deficitBytes, "budget_bytes", m.totalBytes)
 	}
 	m.limits, m.limitsReadTime = limits, time.Now()
 	return nil

@@ -8,6 +8,7 @@ package budget
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"levee.example/levee/internal/base/wait"
 )
@@ -43,9 +44,8 @@ const maxEssentialBytes = 64 << 10
 
 // Ledger is the shared memory of a set of pools and caches.
 type Ledger struct {
-	sharedBytes int64
-	// overdraftBytes is how far pools may borrow ahead of the caches' evictions.
-	overdraftBytes int64
+	// sharedBytes changes only under mutex.
+	sharedBytes atomic.Int64
 	// demandRose wakes ResizeCaches.
 	demandRose wait.Signal
 
@@ -53,6 +53,12 @@ type Ledger struct {
 	mutex  sync.Mutex
 	pools  []*Pool
 	caches []*Cache
+	// overdraftBytes is how far pools may borrow ahead of the caches' evictions.
+	overdraftBytes int64
+	// essentialOverdraftBytes is how far Essential pools may borrow beyond sharedBytes, because clients still hold memory of a larger ledger.
+	essentialOverdraftBytes int64
+	// cacheScale >= 1 multiplies the maximum of each cache that can grow.
+	cacheScale float64
 	// borrowedBytes and cachedBytes are what the pools and the caches hold above their floors.
 	borrowedBytes, cachedBytes int64
 	// residentBytes is the part of borrowedBytes that is Resident or ResidentConnection.
@@ -68,7 +74,22 @@ type Ledger struct {
 
 // NewLedger returns a ledger without pools or caches. Their floors come on top of sharedBytes.
 func NewLedger(sharedBytes, overdraftBytes int64) *Ledger {
-	return &Ledger{sharedBytes: sharedBytes, overdraftBytes: overdraftBytes, demandRose: wait.NewSignal()}
+	ledger := &Ledger{overdraftBytes: overdraftBytes, cacheScale: 1, demandRose: wait.NewSignal()}
+	ledger.sharedBytes.Store(sharedBytes)
+	return ledger
+}
+
+// setSharedBytes resizes the ledger. Caches evict at once, and pools keep their reservations, but get no more until those fit.
+func (l *Ledger) setSharedBytes(sharedBytes, overdraftBytes int64, cacheScale float64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	previousBytes := l.sharedBytes.Swap(sharedBytes)
+	if sharedBytes < previousBytes {
+		l.demandRose.Notify()
+	}
+	l.essentialOverdraftBytes = max(min(previousBytes+l.essentialOverdraftBytes, l.borrowedBytes+sharedBytes/residentReserveDivisor)-sharedBytes, 0)
+	l.overdraftBytes, l.cacheScale = overdraftBytes, max(cacheScale, 1)
+	l.grantWaitersLocked()
 }
 
 // LedgerStatus is a consistent view of a Ledger.
@@ -85,8 +106,8 @@ func (l *Ledger) GetStatus() LedgerStatus {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	status := LedgerStatus{
-		SharedBytes: l.sharedBytes, BorrowedBytes: l.borrowedBytes, WithheldBytes: l.withheldBytes,
-		UnusedSharedBytes: l.sharedBytes - l.borrowedBytes,
+		SharedBytes: l.sharedBytes.Load(), BorrowedBytes: l.borrowedBytes, WithheldBytes: l.withheldBytes,
+		UnusedSharedBytes: l.sharedBytes.Load() - l.borrowedBytes,
 	}
 	for _, pool := range l.pools {
 		status.UsedBytes += pool.usedBytes + pool.expressUsedBytes
@@ -120,8 +141,9 @@ func (l *Ledger) SetWithheldBytes(sizeBytes int64) {
 // getBorrowableBytesLocked returns how much more a pool may borrow that has borrowed
 // poolBorrowedBytes: once the caches have shrunk, and before they have.
 func (l *Ledger) getBorrowableBytesLocked(kind PoolKind, poolBorrowedBytes int64) (eventualBytes, immediateBytes int64) {
-	freeBytes := l.sharedBytes - l.borrowedBytes
+	freeBytes := l.sharedBytes.Load() - l.borrowedBytes
 	if kind == Essential {
+		freeBytes = max(freeBytes+l.essentialOverdraftBytes, 0)
 		return freeBytes, freeBytes
 	}
 	freeBytes -= l.withheldBytes
@@ -129,8 +151,8 @@ func (l *Ledger) getBorrowableBytesLocked(kind PoolKind, poolBorrowedBytes int64
 }
 
 func (l *Ledger) applyKindLimit(kind PoolKind, freeBytes, poolBorrowedBytes, transientBytes int64) int64 {
-	stepBytes := l.sharedBytes / connectionReserveDivisor
-	reserveBytes := max(l.sharedBytes/residentReserveDivisor-transientBytes, stepBytes)
+	stepBytes := l.sharedBytes.Load() / connectionReserveDivisor
+	reserveBytes := max(l.sharedBytes.Load()/residentReserveDivisor-transientBytes, stepBytes)
 	switch kind {
 	case Transient:
 		return (freeBytes - poolBorrowedBytes) / 2
@@ -148,7 +170,7 @@ func (l *Ledger) addBorrowedBytesLocked(addedBytes int64, isResident bool) {
 		l.residentBytes += addedBytes
 	}
 	l.borrowedBytes += addedBytes
-	if addedBytes > 0 && l.borrowedBytes > l.plannedDemandBytes+l.sharedBytes/slackDivisor/2 {
+	if addedBytes > 0 && l.borrowedBytes > l.plannedDemandBytes+l.sharedBytes.Load()/slackDivisor/2 {
 		l.demandRose.Notify()
 	}
 }

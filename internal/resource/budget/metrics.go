@@ -11,8 +11,8 @@ func (p *Plan) RegisterMetrics(registerer prometheus.Registerer) {
 	addGauge := func(name, help string, labels prometheus.Labels, getValue func() int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(getValue()) })
 	}
-	addGauge("levee_memory_budget_bytes", "The member's memory budget.", nil, func() int64 { return p.TotalBytes })
-	addGauge("levee_memory_shared_bytes", "Memory that pools borrow on demand, and that caches use otherwise.", nil, func() int64 { return p.sharedBytes })
+	addGauge("levee_memory_budget_bytes", "The member's memory budget.", nil, p.budgetBytes.Load)
+	addGauge("levee_memory_shared_bytes", "Memory that pools borrow on demand, and that caches use otherwise.", nil, p.sharedBytes.Load)
 	addGauge("levee_memory_borrowed_bytes", "Shared memory that the pools hold.", nil, func() int64 { return p.GetStatus().BorrowedBytes })
 	addGauge("levee_memory_accounted_bytes", "Upper bound of the live Go memory, by the ledger.", nil, p.getAccountedBytes)
 	for _, cache := range p.caches {

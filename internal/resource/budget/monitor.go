@@ -5,12 +5,14 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"runtime/metrics"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/procfs"
 	"golang.org/x/time/rate"
+
+	"levee.example/levee/internal/base/cgroupstat"
 )
 
 const (
@@ -35,50 +37,24 @@ func LimitRuntime(totalBytes int64) {
 	_ = disableHugePages() // Enforce reports the error.
 }
 
-// Enforce holds the whole process to the plan until ctx ends. It sets the Go
-// memory limit, and because accounting can be wrong, it measures the real usage
-// and withholds memory from the ledger as that nears the budget. A process calls it once.
-func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prometheus.Registerer) {
+// Enforce holds the whole process to the budget of target until ctx ends. It resizes the ledger and sets
+// the Go memory limit, and because accounting can be wrong, it measures the real usage and withholds
+// memory from the ledger as that nears the budget. A process has one call at a time.
+func (p *Plan) Enforce(ctx context.Context, target *Target, logger *slog.Logger, registerer prometheus.Registerer) {
 	if err := disableHugePages(); err != nil {
 		logger.Warn("cannot turn transparent huge pages off, so released memory may stay charged to the cgroup", "error", err)
 	}
-	threads, threadUpdate := newThreadLimiter(), rate.Sometimes{Interval: threadUpdateInterval}
-	cgroup := newCgroupMonitor(logger, p.TotalBytes)
-	trim := rate.Sometimes{Interval: trimInterval}
+	m := &monitor{
+		plan: p, target: target, logger: logger, cgroup: newCgroupMonitor(logger), threads: newThreadLimiter(),
+		threadUpdate: rate.Sometimes{Interval: threadUpdateInterval}, trim: rate.Sometimes{Interval: trimInterval},
+		logged: allowance{budgetBytes: p.TotalBytes, usableBytes: p.TotalBytes}, collectionTime: time.Now(),
+	}
 	recordMetrics := registerMonitorMetrics(registerer)
-	var state pressureState
-	for collectionTime := time.Now(); ; {
-		threadUpdate.Do(func() {
-			if threadCount, hasChanged := threads.updateThreadCount(p.TotalBytes); hasChanged {
-				logger.Info("changed the number of threads", "thread_count", threadCount)
-			}
-		})
-		usage, previous := measureProcess(), state
-		cgroupMemory, limits := cgroup.measureCgroup()
-		usage.cgroup, usage.deficitBytes = cgroupMemory, getDeficitBytes(p.TotalBytes, limits)
-		p.reportInsufficientLimit(p.getUsableBytes(usage))
-		usage.isCgroupShared = p.isCgroupShared(usage, limits.HardBytes)
-		state = p.computePressure(previous, usage, p.GetStatus())
-		recordMetrics(usage, state)
-		debug.SetMemoryLimit(p.getCollectionLimitBytes(state, usage))
-		p.SetWithheldBytes(state.withheldBytes)
-		if !isPebbleOnGoHeap {
-			residentBytes := usage.getForeignBytes() - p.getAllocatorOverheadBytes()
-			p.IndexCache.setResidentBytes(residentBytes)
-			if residentBytes > p.IndexCache.getStatus().limitBytes+p.TotalBytes/100 {
-				trim.Do(trimAllocator)
-			}
-		}
-		if state.isShedding != previous.isShedding {
-			logger.Warn("memory shedding changed", "is_shedding", state.isShedding, "anonymous_bytes", usage.anonymousBytes, "kernel_bytes", p.getKernelBytes(usage),
-				"live_bytes", usage.liveBytes, "runtime_limit_bytes", state.runtimeLimitBytes, "budget_bytes", p.TotalBytes)
-		}
-		if state.collectionCount != previous.collectionCount {
-			collectionTime = time.Now()
-		}
-		if state.withheldBytes > 0 && time.Since(collectionTime) > collectionInterval {
-			debug.FreeOSMemory()
-		}
+	for {
+		allowed, usage := m.measureMemory()
+		m.applyAllowance(allowed)
+		m.applyPressure(usage)
+		recordMetrics(allowed, usage, m.state)
 		select {
 		case <-time.After(p.getMonitorInterval(usage)):
 		case <-ctx.Done():
@@ -87,25 +63,87 @@ func (p *Plan) Enforce(ctx context.Context, logger *slog.Logger, registerer prom
 	}
 }
 
-// GetInsufficientLimits receives the usable bytes while Enforce finds a cgroup limit to which the plan cannot shrink. The owner must replace the plan.
-func (p *Plan) GetInsufficientLimits() <-chan int64 { return p.insufficientLimits }
+// monitor is the state of Enforce.
+type monitor struct {
+	plan               *Plan
+	target             *Target
+	logger             *slog.Logger
+	cgroup             *cgroupMonitor
+	threads            threadLimiter
+	threadUpdate, trim rate.Sometimes
+	thrashing          thrashingControl
+	logged             allowance
+	state              pressureState
+	// otherProcessBytes is the last result of getOtherProcessBytes.
+	otherProcessBytes int64
+	// collectionTime is when state.collectionCount last changed.
+	collectionTime time.Time
+}
 
-// reportInsufficientLimit compares usableBytes with the constant sizes and the floors.
-func (p *Plan) reportInsufficientLimit(usableBytes int64) {
-	if usableBytes < p.TotalBytes*(processPercent-garbagePercent)/100-p.sharedBytes {
-		select {
-		case p.insufficientLimits <- usableBytes:
-		default:
+func (m *monitor) measureMemory() (allowed allowance, usage memoryUsage) {
+	cgroupMemory, limits := m.cgroup.measureCgroup()
+	allowed.budgetBytes, allowed.isUnconfirmed = m.target.resolveBudget(limits)
+	usage = measureProcess()
+	usage.cgroup, usage.isCgroupShared = cgroupMemory, hasRoomForOthers(limits.HardBytes, allowed.budgetBytes)
+	if allowed.limitBytes = limits.GetLowestBytes(); allowed.limitBytes != cgroupstat.NoLimit {
+		// Memory that this process releases between the two reads looks like another process's, but not twice in a row.
+		otherBytes := m.plan.getOtherProcessBytes(usage, allowed.budgetBytes)
+		allowed.otherProcessBytes, m.otherProcessBytes = min(otherBytes, m.otherProcessBytes), otherBytes
+	}
+	usage.usableBytes = m.thrashing.limitUsableBytes(time.Now(), usage, allowed.getAvailableBytes(), max(m.plan.unshrinkableBytes, minUsableBytes))
+	allowed.usableBytes, allowed.isThrashing = usage.usableBytes, m.thrashing.isThrashing()
+	return allowed, usage
+}
+
+// applyAllowance resizes the ledger and the threads, or asks for a smaller plan.
+func (m *monitor) applyAllowance(allowed allowance) {
+	p := m.plan
+	m.logged = allowed.logChanges(m.logger, m.logged)
+	p.resizeLedger(allowed.usableBytes)
+	if replacementBytes := p.findReplacementBytes(allowed.budgetBytes, allowed.getAvailableBytes(), m.target.minimumBytes); replacementBytes == 0 {
+		p.budgetBytes.Store(allowed.budgetBytes)
+	} else if len(p.replacementBudgets) == 0 {
+		p.replacementBudgets <- replacementBytes
+	}
+	m.threadUpdate.Do(func() {
+		if threadCount, hasChanged := m.threads.updateThreadCount(allowed.budgetBytes); hasChanged {
+			m.logger.Info("changed the number of threads", "thread_count", threadCount)
 		}
+	})
+}
+
+// applyPressure sets the Go memory limit and the withheld memory.
+func (m *monitor) applyPressure(usage memoryUsage) {
+	p, previous := m.plan, m.state
+	m.state = p.computePressure(previous, usage, p.GetStatus())
+	debug.SetMemoryLimit(p.getCollectionLimitBytes(m.state, usage))
+	p.SetWithheldBytes(m.state.withheldBytes)
+	if !isPebbleOnGoHeap {
+		residentBytes := usage.getForeignBytes() - p.getAllocatorOverheadBytes()
+		p.IndexCache.setResidentBytes(residentBytes)
+		if residentBytes > p.IndexCache.getStatus().limitBytes+usage.usableBytes/100 {
+			m.trim.Do(trimAllocator)
+		}
+	}
+	if m.state.isShedding != previous.isShedding {
+		m.logger.Warn("memory shedding changed", "is_shedding", m.state.isShedding, "anonymous_bytes", usage.anonymousBytes, "kernel_bytes", p.getKernelBytes(usage),
+			"live_bytes", usage.liveBytes, "runtime_limit_bytes", m.state.runtimeLimitBytes, "usable_bytes", usage.usableBytes)
+	}
+	if m.state.collectionCount != previous.collectionCount {
+		m.collectionTime = time.Now()
+	}
+	// An idle process would keep its heap above a lowered limit.
+	if (m.state.withheldBytes > 0 || usage.runtimeBytes > m.state.runtimeLimitBytes) && time.Since(m.collectionTime) > collectionInterval {
+		debug.FreeOSMemory()
 	}
 }
 
 func (p *Plan) getMonitorInterval(usage memoryUsage) time.Duration {
-	marginBytes := p.getUsableBytes(usage)*maxUsedPercent/100 - usage.anonymousBytes - p.getKernelBytes(usage)
+	marginBytes := usage.usableBytes*maxUsedPercent/100 - usage.anonymousBytes - p.getKernelBytes(usage)
 	return min(max(time.Duration(float64(marginBytes)/burstBytesPerSecond*float64(time.Second)), minMonitorInterval), monitorInterval)
 }
 
-// measureProcess leaves the cgroup's fields zero.
+// measureProcess leaves the cgroup's fields and usableBytes zero.
 func measureProcess() memoryUsage {
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
@@ -121,40 +159,12 @@ func measureProcess() memoryUsage {
 	}
 	if process, err := procfs.Self(); err == nil {
 		if status, err := process.NewStatus(); err == nil {
-			usage.anonymousBytes = int64(status.RssAnon)
+			usage.anonymousBytes, usage.mappedFileBytes = int64(status.RssAnon), int64(status.RssFile)
 		}
+	}
+	var resources syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &resources) == nil {
+		usage.majorFaultCount = resources.Majflt
 	}
 	return usage
-}
-
-func registerMonitorMetrics(registerer prometheus.Registerer) (record func(memoryUsage, pressureState)) {
-	factory := promauto.With(registerer)
-	newGauge := func(name, help string) prometheus.Gauge {
-		return factory.NewGauge(prometheus.GaugeOpts{Name: "levee_memory_" + name, Help: help})
-	}
-	anonymous := newGauge("anonymous_bytes", "Measured anonymous memory of the process.")
-	runtimeTotal := newGauge("runtime_bytes", "Resident memory of the Go runtime, garbage included.")
-	runtimeLimit := newGauge("runtime_limit_bytes", "The Go memory limit.")
-	live := newGauge("live_bytes", "Memory of the Go runtime that the last garbage collection could not free.")
-	withheld := newGauge("withheld_bytes", "Shared memory that is not lent, because measured memory exceeds the ledger.")
-	shedding := newGauge("shedding", "1 while measured memory is near the budget and the pools admit less.")
-	cgroup := factory.NewGaugeVec(prometheus.GaugeOpts{Name: "levee_memory_cgroup_bytes", Help: "Non-reclaimable memory of the process's cgroup."}, []string{"type"})
-	return func(usage memoryUsage, state pressureState) {
-		anonymous.Set(float64(usage.anonymousBytes))
-		runtimeTotal.Set(float64(usage.runtimeBytes))
-		runtimeLimit.Set(float64(state.runtimeLimitBytes))
-		live.Set(float64(usage.liveBytes))
-		withheld.Set(float64(state.withheldBytes))
-		if state.isShedding {
-			shedding.Set(1)
-		} else {
-			shedding.Set(0)
-		}
-		for memoryType, sizeBytes := range map[string]int64{
-			"anonymous": usage.cgroup.AnonymousBytes, "kernel": usage.cgroup.KernelBytes, "socket": usage.cgroup.SocketBytes,
-			"dirty": usage.cgroup.DirtyBytes, "shared": usage.cgroup.SharedMemoryBytes,
-		} {
-			cgroup.WithLabelValues(memoryType).Set(float64(sizeBytes))
-		}
-	}
 }

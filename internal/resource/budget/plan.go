@@ -26,7 +26,9 @@ const (
 	totalPercent   = 79
 	// garbagePercent is the part of processPercent that is not on the ledger. The cost of garbage collection is inverse to it.
 	garbagePercent = 11
-	indexPercent   = 18
+	// Pools may borrow 1/overdraftDivisor of the room for garbage before the caches have evicted.
+	overdraftDivisor = 3
+	indexPercent     = 18
 	// idleProcessBytes is the memory of a process without data or clients.
 	idleProcessBytes = 8 << 20
 	// readClassCount classes of bulk work read for clients: long lists, short lists and watch catch-up.
@@ -39,13 +41,18 @@ const (
 // constant, and enforced by the component that receives them.
 type Plan struct {
 	*Ledger
+	// TotalBytes is the budget for which the plan was made. The constant sizes and the floors derive from it.
 	TotalBytes int64
+	// budgetBytes is the budget that Enforce has last applied.
+	budgetBytes atomic.Int64
+	// unshrinkableBytes is the sum of the constant sizes and the floors.
+	unshrinkableBytes int64
 	// fixedBytes is the sum of the constant sizes.
 	fixedBytes int64
 	// socketQueueBytes is the argument of SetSocketQueueBytes.
 	socketQueueBytes atomic.Int64
-	// insufficientLimits has room for one element. See GetInsufficientLimits.
-	insufficientLimits chan int64
+	// replacementBudgets has room for one element. See GetReplacementBudgets.
+	replacementBudgets chan int64
 
 	// IndexBytes includes the maximum of IndexCache.
 	IndexBytes      int64
@@ -130,13 +137,22 @@ func GetPointReadWorkerCount(workerCount int) int { return 3 * workerCount }
 
 // AllowsLargePieces reports whether ListSend holds so little that lists may send more than they must at one time.
 func (p *Plan) AllowsLargePieces() bool {
-	return p.ListSend.GetUsedBytes() < p.TotalBytes/largePieceDivisor
+	return p.ListSend.GetUsedBytes() < p.budgetBytes.Load()/largePieceDivisor
+}
+
+func getLargestRequestBytes(maxMessageBytes int64) int64 {
+	return maxMessageBytes*RequestExpansionFactor + 64<<10
+}
+
+// GetMinimumBytes returns the smallest budget for requests of up to maxMessageBytes.
+func GetMinimumBytes(maxMessageBytes int64) int64 {
+	return max(MinimumBytes, 20*getLargestRequestBytes(maxMessageBytes))
 }
 
 // NewPlan divides totalBytes. maxMessageBytes is the size of the largest request.
 func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
-	largestRequestBytes := maxMessageBytes*RequestExpansionFactor + 64<<10
-	if minimumBytes := max(MinimumBytes, 20*largestRequestBytes); totalBytes < minimumBytes {
+	largestRequestBytes := getLargestRequestBytes(maxMessageBytes)
+	if minimumBytes := GetMinimumBytes(maxMessageBytes); totalBytes < minimumBytes {
 		return nil, fmt.Errorf("memory budget %s is too small: the minimum is %s (%d bytes) with messages of up to %s",
 			humanize.IBytes(uint64(max(totalBytes, 0))), humanize.IBytes(uint64(minimumBytes)), minimumBytes, humanize.IBytes(uint64(maxMessageBytes)))
 	}
@@ -147,7 +163,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	getShare := func(percent float64) int64 { return int64(float64(totalBytes) * percent / 100) }
 	p := &Plan{
 		TotalBytes:             totalBytes,
-		insufficientLimits:     make(chan int64, 1),
+		replacementBudgets:     make(chan int64, 1),
 		Descriptors:            descriptors,
 		IndexBytes:             GetIndexBytes(totalBytes),
 		ValueStoreBytes:        getShare(6),
@@ -162,14 +178,15 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	}
 	p.fixedBytes = idleProcessBytes + p.IndexBytes - GetIndexCacheBytes(p.IndexBytes) + p.ValueStoreBytes + p.LogCacheBytes + p.RaftBytes + p.LeaseBytes +
 		int64(readClassCount*p.WorkerCount+GetPointReadWorkerCount(p.WorkerCount))*p.WorkerBytes
-	p.Ledger = NewLedger(getShare(processPercent-garbagePercent)-p.fixedBytes, getShare(garbagePercent)/3)
+	p.Ledger = NewLedger(getShare(processPercent-garbagePercent)-p.fixedBytes, getShare(garbagePercent)/overdraftDivisor)
 
 	addCache := func(name string, floorBytes, maxBytes, weight int64) *Cache {
-		p.sharedBytes -= floorBytes
+		p.sharedBytes.Add(-floorBytes)
 		return p.AddCache(name, floorBytes, maxBytes, weight)
 	}
 	// Pebble takes its memtables, up to 5.4% of the budget, out of its cache.
 	p.IndexCache = addCache("index", getShare(6.5), GetIndexCacheBytes(p.IndexBytes), 1)
+	p.IndexCache.hasFixedMax = true
 	p.IndexTables = addCache("index_tables", 0, 0, 1)
 	p.ExcessLeases = addCache("excess_leases", 0, 0, 1)
 	p.ExcessLeases.isBorrower = true
@@ -180,7 +197,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	// A floor holds the pool's largest reservation, so that every request can complete.
 	addPool := func(name string, kind PoolKind, floorPercent float64, largestBytes int64) *Pool {
 		floorBytes, expressBytes := max(getShare(floorPercent), largestBytes), max(getShare(0.04), 128<<10)
-		p.sharedBytes -= floorBytes + expressBytes
+		p.sharedBytes.Add(-floorBytes - expressBytes)
 		return p.AddPool(name, kind, floorBytes, expressBytes)
 	}
 	largeMessages := addPool("large_messages", Transient, 0.25, largestRequestBytes)
@@ -217,5 +234,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	// A login precedes a renewal stream. It needs no credentials and can wait for bcrypt, so its pool is not Essential.
 	p.Logins = p.Reads
 	p.Logins.Streams, p.Logins.Responses = addPool("login_streams", Transient, 0.05, 0), p.Control.Messages
+	p.unshrinkableBytes = getShare(processPercent-garbagePercent) - p.sharedBytes.Load()
+	p.budgetBytes.Store(totalBytes)
 	return p, nil
 }

@@ -121,7 +121,7 @@ func (p *Pool) HasRoomBesideResidents(sizeBytes int64) bool {
 	l := p.ledger
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return sizeBytes <= max(p.floorBytes-p.usedBytes, 0)+max(l.applyKindLimit(p.kind, l.sharedBytes-l.residentBytes-l.withheldBytes, 0, 0), 0)
+	return sizeBytes <= max(p.floorBytes-p.usedBytes, 0)+max(l.applyKindLimit(p.kind, l.sharedBytes.Load()-l.residentBytes-l.withheldBytes, 0, 0), 0)
 }
 
 // IsResident reports whether clients keep the pool's memory for as long as they choose.
@@ -135,7 +135,7 @@ func (p *Pool) GetFloorBytes() int64 { return p.floorBytes }
 
 // GetLimitBytes returns the size of the largest reservation, which an otherwise empty ledger grants.
 func (p *Pool) GetLimitBytes() int64 {
-	return p.floorBytes + p.ledger.applyKindLimit(p.kind, p.ledger.sharedBytes, 0, 0)
+	return p.floorBytes + p.ledger.applyKindLimit(p.kind, p.ledger.sharedBytes.Load(), 0, 0)
 }
 
 // GetUsedBytes returns the sum of all reservations.
@@ -174,7 +174,7 @@ func (p *Pool) getAttainableBytesLocked() int64 {
 	if p.kind != Transient {
 		return p.GetLimitBytes()
 	}
-	return p.floorBytes + max(p.ledger.applyKindLimit(p.kind, p.ledger.sharedBytes-p.ledger.residentBytes, 0, 0), 0)
+	return p.floorBytes + max(p.ledger.applyKindLimit(p.kind, p.ledger.sharedBytes.Load()-p.ledger.residentBytes, 0, 0), 0)
 }
 
 func (p *Pool) getAvailableBytesLocked() int64 {

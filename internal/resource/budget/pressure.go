@@ -21,19 +21,14 @@ type memoryUsage struct {
 	collectionCount uint64
 	// cgroup is zero if the process has none.
 	cgroup cgroupstat.Memory
-	// isCgroupShared means that the cgroup's figures include the memory of other processes.
+	// isCgroupShared means that the cgroup's limit has room for other large processes. Its dirty pages
+	// and slabs may then be theirs, and the kernel has no reason to keep them within the budget.
 	isCgroupShared bool
-	// deficitBytes is the part of the budget that a cgroup limit, lowered after the start, no longer permits.
-	deficitBytes int64
-}
-
-// getUsableBytes returns the part of the budget that the cgroup's current limits permit.
-func (p *Plan) getUsableBytes(usage memoryUsage) int64 { return p.TotalBytes - usage.deficitBytes }
-
-// isCgroupShared reports whether the cgroup has other large processes, or room for them. Its dirty
-// pages and slabs may then be theirs, and the kernel has no reason to keep them within the budget.
-func (p *Plan) isCgroupShared(usage memoryUsage, cgroupLimitBytes int64) bool {
-	return hasRoomForOthers(cgroupLimitBytes, p.TotalBytes) || usage.cgroup.AnonymousBytes > usage.anonymousBytes+p.TotalBytes/20
+	// mappedFileBytes is the resident part of the executable and its libraries.
+	mappedFileBytes int64
+	majorFaultCount int64
+	// usableBytes is that of the allowance.
+	usableBytes int64
 }
 
 // SetSocketQueueBytes reports the data in the kernel's queues of the client sockets. The monitor
@@ -57,7 +52,7 @@ func (p *Plan) getAllocatorOverheadBytes() int64 { return p.IndexBytes / 10 }
 
 // getBurstMarginBytes returns the growth to expect between two measurements: Pebble's memtables and pinned
 // blocks, dirty pages, sockets, and large allocations above the Go memory limit.
-func (p *Plan) getBurstMarginBytes() int64 { return 4<<20 + p.TotalBytes*3/100 }
+func (u memoryUsage) getBurstMarginBytes() int64 { return 4<<20 + u.usableBytes*3/100 }
 
 // pressureState is how the member responds to its measured memory.
 type pressureState struct {
@@ -72,19 +67,19 @@ type pressureState struct {
 // getCollectionLimitBytes returns the Go memory limit. Garbage always fills the heap up to it, so it
 // stays below state.runtimeLimitBytes while that costs little.
 func (p *Plan) getCollectionLimitBytes(state pressureState, usage memoryUsage) int64 {
-	spareBytes := state.runtimeLimitBytes - usage.liveBytes - p.TotalBytes*ampleGarbagePercent/100
-	return state.runtimeLimitBytes - min(max(spareBytes, 0), p.getBurstMarginBytes())
+	spareBytes := state.runtimeLimitBytes - usage.liveBytes - usage.usableBytes*ampleGarbagePercent/100
+	return state.runtimeLimitBytes - min(max(spareBytes, 0), usage.getBurstMarginBytes())
 }
 
 // computePressure is the monitor's policy.
 func (p *Plan) computePressure(previous pressureState, usage memoryUsage, ledger LedgerStatus) pressureState {
-	state, kernelBytes, usableBytes := previous, p.getKernelBytes(usage), p.getUsableBytes(usage)
+	state, kernelBytes, usableBytes := previous, p.getKernelBytes(usage), usage.usableBytes
 	// The Go runtime gets what the C allocator's planned or actual size leaves, whichever is larger.
 	foreignBytes := usage.getForeignBytes()
 	if !isPebbleOnGoHeap {
 		foreignBytes = max(foreignBytes, p.IndexCache.getStatus().limitBytes+p.getAllocatorOverheadBytes())
 	}
-	processBytes := min(usableBytes*processPercent/100, min(usableBytes*totalPercent/100, usableBytes*maxUsedPercent/100-p.getBurstMarginBytes())-kernelBytes)
+	processBytes := min(usableBytes*processPercent/100, min(usableBytes*totalPercent/100, usableBytes*maxUsedPercent/100-usage.getBurstMarginBytes())-kernelBytes)
 	state.runtimeLimitBytes = max(processBytes-foreignBytes, usableBytes/3)
 
 	measuredExcessBytes := usage.anonymousBytes + kernelBytes - usableBytes*maxUsedPercent/100

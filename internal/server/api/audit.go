@@ -50,7 +50,10 @@ func (s *session) auditRequest(request any, err error) {
 	case *pb.TxnRequest:
 		s.auditRangeDeletions(typed, false, err)
 	case *http.Request:
-		if typed.URL.Path == LostMembersPath {
+		switch typed.URL.Path {
+		case MemoryBudgetPath:
+			s.writeAuditRecord("ResizeMemberRequest", fmt.Sprintf("bytes:%q", typed.URL.Query().Get(MemoryBudgetParameter)), err)
+		case LostMembersPath:
 			s.writeAuditRecord("DeclareLostRequest", fmt.Sprintf("members:%q", typed.URL.Query()[LostMemberParameter]), err)
 		}
 	case *wrapperspb.StringValue:

@@ -131,6 +131,7 @@ func (m *Member) startListeners(services *api.Server) error {
 	clientHandler := m.newRouter()
 	clientHandler.Handle("POST "+activity.Path, services.RequireRoot(services.NewTopHandler(server)))
 	clientHandler.Handle("DELETE "+api.LostMembersPath, services.RequireRoot(services.HandleLostMembers))
+	clientHandler.Handle("PUT "+api.MemoryBudgetPath, services.RequireRoot(api.NewMemoryBudgetHandler(settings.MemoryTarget)))
 	if len(settings.ListenClientHTTPURLs) == 0 {
 		clientHandler.Handle("/", httpHandler)
 	}

@@ -58,11 +58,11 @@ func applyMemoryBudget(settings *config.Config) error {
 	return nil
 }
 
-// loweredLimitError stops a member whose plan does not fit in the usableBytes that its cgroup now permits.
+// loweredLimitError stops a member whose plan does not fit in the usableBytes that it now has.
 type loweredLimitError struct{ usableBytes int64 }
 
 func (e loweredLimitError) Error() string {
-	return fmt.Sprintf("the cgroup's memory limit was lowered, and permits a memory budget of only %d bytes", e.usableBytes)
+	return fmt.Sprintf("the memory budget or the cgroup's memory limit was lowered, or other processes use it: only %d bytes remain", e.usableBytes)
 }
 
 // runMembers starts the member again after each failure that a restart can end.
@@ -110,7 +110,7 @@ func (m *Member) serveUntilStopped(ctx context.Context) error {
 	var enforcer sync.WaitGroup
 	defer enforcer.Wait()
 	defer stopEnforcing()
-	enforcer.Go(func() { m.plan.Enforce(enforceContext, m.logger, m.registry) })
+	enforcer.Go(func() { m.plan.Enforce(enforceContext, m.settings.MemoryTarget, m.logger, m.registry) })
 	if err := admission.ShortenTimeSlices(); err != nil {
 		m.logger.Warn("cannot shorten the time slices of the threads, so other processes delay writes more", "error", err)
 	}
@@ -122,7 +122,7 @@ func (m *Member) serveUntilStopped(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		m.logger.Info("stopping")
-	case usableBytes := <-m.plan.GetInsufficientLimits():
+	case usableBytes := <-m.plan.GetReplacementBudgets():
 		m.fail(loweredLimitError{usableBytes})
 	case <-m.Failed():
 		m.logger.Error("stopping after a failure", "error", context.Cause(m.failure))

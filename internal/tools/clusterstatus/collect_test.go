@@ -9,9 +9,10 @@ import (
 )
 
 func TestTableCombinesWhatTheMembersReport(t *testing.T) {
-	usage := Usage{LogBytes: 1 << 30, MemoryBytes: 900 << 20, MemoryBudgetBytes: 2 << 30, RunningListCount: 12, QueuedListCount: 3, WatcherCount: 1600, EvictionCount: 2, RefusalCount: 7}
+	usage := Usage{LogBytes: 1 << 30, MemoryBytes: 900 << 20, MemoryBudgetBytes: 2 << 30, UsableMemoryBytes: 2 << 30, RunningListCount: 12, QueuedListCount: 3, WatcherCount: 1600, EvictionCount: 2, RefusalCount: 7}
 	sheddingUsage := usage
 	sheddingUsage.IsShedding, sheddingUsage.Pools = true, []Pool{{"a", 1, 100, 0, 0}, {"b", 90, 100, 4, 7}, {"c", 5, 100, 0, 0}, {"d", 20, 100, 0, 0}}
+	sheddingUsage.UsableMemoryBytes, sheddingUsage.IsThrashing, usage.IsBudgetUnconfirmed = 1<<30, true, true
 	members := []Member{{ID: "1", Name: "a"}, {ID: "2", Name: "b\n"}, {ID: "3", Name: "c", IsDemoted: true}, {ID: "4", Name: "d"}, {Endpoint: "http://e:2379"}}
 	follower := &report{
 		id: "2", role: RoleFollower, commitIndex: 995, appliedIndex: 990, usage: sheddingUsage,
@@ -31,6 +32,9 @@ c              3   unreachable  600  128 MiB   -        -                  -    
 d              4   unreachable  -    0 B       -        -                  -      -         -          -         -
 http://e:2379  -   unreachable  -    0 B       -        -                  -      -         -          -         -
 
+a:              no memory limit is visible, so the budget may exceed what the member has: set --memory-budget, or a limit on its own cgroup
+b :             other processes or memory pressure leave only 1.0 GiB of the budget
+b :             the kernel evicts pages that the member uses: its cgroup or its machine lacks memory
 b :             memory is near the budget, so the member sheds load
 c:              connection refused
 c:              demoted until it returns to a cluster that has a leader

@@ -42,12 +42,17 @@ type Usage struct {
 	LogBytes          int64  `json:"log_bytes"`
 	MemoryBytes       int64  `json:"memory_bytes"`
 	MemoryBudgetBytes int64  `json:"memory_budget_bytes"`
-	IsShedding        bool   `json:"is_shedding"`
-	RunningListCount  int64  `json:"running_lists"`
-	QueuedListCount   int64  `json:"queued_lists"`
-	WatcherCount      int64  `json:"watchers"`
-	EvictionCount     int64  `json:"evictions"`
-	RefusalCount      int64  `json:"refusals"`
+	// UsableMemoryBytes is the part of the budget that other processes and memory pressure leave.
+	UsableMemoryBytes int64 `json:"usable_memory_bytes"`
+	// IsBudgetUnconfirmed means that the member has neither a --memory-budget nor a visible limit.
+	IsBudgetUnconfirmed bool  `json:"is_budget_unconfirmed"`
+	IsThrashing         bool  `json:"is_thrashing"`
+	IsShedding          bool  `json:"is_shedding"`
+	RunningListCount    int64 `json:"running_lists"`
+	QueuedListCount     int64 `json:"queued_lists"`
+	WatcherCount        int64 `json:"watchers"`
+	EvictionCount       int64 `json:"evictions"`
+	RefusalCount        int64 `json:"refusals"`
 	// QuarantinedPaths has the directories that the member has set aside as corrupt, until it has recovered from its peers.
 	QuarantinedPaths []string `json:"quarantined_paths,omitempty"`
 	// Pools is ordered by name.

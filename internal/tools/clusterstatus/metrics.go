@@ -1,6 +1,7 @@
 package clusterstatus
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -80,6 +81,10 @@ func readUsage(metrics *metricReader) Usage {
 		EvictionCount:     metrics.getSum("levee_watch_evictions_total"),
 		RefusalCount:      metrics.getSum("levee_pool_refusals_total"),
 	}
+	// Release 0.5.0 lacks these metrics.
+	usage.UsableMemoryBytes = cmp.Or(int64(metrics.families.SumSeries("levee_memory_usable_bytes")), usage.MemoryBudgetBytes)
+	usage.IsBudgetUnconfirmed = metrics.families.SumSeries("levee_memory_budget_unconfirmed") == 1
+	usage.IsThrashing = metrics.families.SumSeries("levee_memory_thrashing") == 1
 	readPools := func(name string) map[string]int64 { return indexByLabel(metrics.getSeries(name), "pool") }
 	used, limits := readPools("levee_pool_used_bytes"), readPools("levee_pool_limit_bytes")
 	waiters, refusals := readPools("levee_pool_waiters"), readPools("levee_pool_refusals_total")

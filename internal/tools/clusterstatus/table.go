@@ -39,8 +39,8 @@ func FormatTable(members []Member, showsPools bool) string {
 			continue
 		}
 		rows = append(rows, append(row, formatUsage(member.Usage)...))
-		if member.IsShedding {
-			problemRows = append(problemRows, []string{name + ":", "memory is near the budget, so the member sheds load"})
+		for _, problem := range describeMemoryProblems(member.Usage) {
+			problemRows = append(problemRows, []string{name + ":", problem})
 		}
 		for _, pool := range member.Pools {
 			poolRows = append(poolRows, []string{name, pool.Name, formatBytes(pool.UsedBytes), formatBytes(pool.LimitBytes), fmt.Sprint(pool.WaiterCount), fmt.Sprint(pool.RefusalCount)})
@@ -58,6 +58,22 @@ func FormatTable(members []Member, showsPools bool) string {
 		sections = append(sections, formatRows(poolRows))
 	}
 	return strings.Join(sections, "\n")
+}
+
+func describeMemoryProblems(usage *Usage) (problems []string) {
+	if usage.IsBudgetUnconfirmed {
+		problems = append(problems, "no memory limit is visible, so the budget may exceed what the member has: set --memory-budget, or a limit on its own cgroup")
+	}
+	if usage.UsableMemoryBytes < usage.MemoryBudgetBytes {
+		problems = append(problems, "other processes or memory pressure leave only "+formatBytes(usage.UsableMemoryBytes)+" of the budget")
+	}
+	if usage.IsThrashing {
+		problems = append(problems, "the kernel evicts pages that the member uses: its cgroup or its machine lacks memory")
+	}
+	if usage.IsShedding {
+		problems = append(problems, "memory is near the budget, so the member sheds load")
+	}
+	return problems
 }
 
 func formatUsage(usage *Usage) []string {

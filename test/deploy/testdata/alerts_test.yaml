@@ -10,6 +10,12 @@ tests:
       - {series: 'levee_memory_anonymous_bytes{instance="b"}', values: 75x20}
       - {series: 'levee_memory_shedding{instance="a"}', values: 1x20}
       - {series: 'levee_memory_shedding{instance="b"}', values: 0x20}
+      - {series: 'levee_memory_thrashing{instance="a"}', values: 0x16 1 0 1 0}
+      - {series: 'levee_memory_thrashing{instance="b"}', values: 0x20}
+      - {series: 'levee_memory_usable_bytes{instance="a"}', values: 60x20}
+      - {series: 'levee_memory_usable_bytes{instance="b"}', values: 100x17 60 60 60}
+      - {series: 'levee_memory_budget_unconfirmed{instance="a"}', values: 1x20}
+      - {series: 'levee_memory_budget_unconfirmed{instance="b"}', values: 0x20}
       - {series: 'levee_pool_refusals_total{instance="a",pool="read_streams"}', values: 0+5x20}
       - {series: 'levee_pool_refusals_total{instance="b",pool="read_streams"}', values: 0x17 9 9 9}
       - {series: 'levee_pool_limit_bytes{instance="a",pool="watch_streams"}', values: 100x20}
@@ -46,6 +52,9 @@ tests:
         exp_samples:
           - {labels: '{alertname="LeveeMemoryNearBudget",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeMemoryShedding",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveeMemoryPressure",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveeMemoryBudgetReduced",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveeMemoryLimitUnknown",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeRequestsRefused",instance="a"}', value: 1}
           - {labels: '{alertname="LeveePoolNearlyFull",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeListsQueued",instance="a"}', value: 1}

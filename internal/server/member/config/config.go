@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
+	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/write/autocompaction"
 	"levee.example/levee/internal/write/execute"
 )
@@ -66,9 +67,11 @@ type Config struct {
 	SlowRequestThreshold time.Duration
 
 	MemoryBudgetBytes ByteSize
-	WitnessDirectory  string
-	StateDirectory    string
-	TrustDisk         bool
+	// MemoryTarget is the budget over time. MemoryBudgetBytes is that of the next plan.
+	MemoryTarget     *budget.Target
+	WitnessDirectory string
+	StateDirectory   string
+	TrustDisk        bool
 	// LogRetentionLimitBytes and LogSegmentBytes are zero for their components' defaults.
 	LogRetentionLimitBytes, LogSegmentBytes ByteSize
 	WatchStallTimeout, WatchLagTimeout      time.Duration

@@ -82,6 +82,7 @@ func (c *Config) applyDefaults() {
 	if len(c.InitialCluster) == 0 {
 		c.InitialCluster = InitialCluster{c.Name: c.AdvertisePeerURLs.GetStrings()}
 	}
+	c.MemoryTarget = budget.NewTarget(int64(c.MemoryBudgetBytes), max(budget.GetMinimumBytes(int64(c.GetMaxMessageBytes())), c.getKeyBudgetBytes()))
 	if c.MemoryBudgetBytes == 0 {
 		c.MemoryBudgetBytes = ByteSize(budget.GetDefaultBytes())
 	}
@@ -148,10 +149,15 @@ func (c *Config) validateLimits() (errs []error) {
 	}
 	if _, err := c.NewPlan(); err != nil {
 		errs = append(errs, fmt.Errorf("--memory-budget: %w", err))
-	} else if neededBytes := int64(min(c.MaxKeyBytes, c.MaxRequestBytes)) * budget.BytesPerKeyByte; neededBytes > int64(c.MemoryBudgetBytes) {
+	} else if neededBytes := c.getKeyBudgetBytes(); neededBytes > int64(c.MemoryBudgetBytes) {
 		errs = append(errs, fmt.Errorf("--max-key-bytes=%d needs a --memory-budget of at least %d bytes", int64(c.MaxKeyBytes), neededBytes))
 	}
 	return errs
+}
+
+// getKeyBudgetBytes returns the smallest budget for the longest key.
+func (c *Config) getKeyBudgetBytes() int64 {
+	return int64(min(c.MaxKeyBytes, c.MaxRequestBytes)) * budget.BytesPerKeyByte
 }
 
 // LowerMemoryBudget replaces the budget of a resolved Config, and reports the settings that need a larger one.
