@@ -104,6 +104,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has deleted its disk reserve, and stops replicating when that is used up."
           description: Add disk space, or delete keys and compact.
+      - alert: LeveeCertificateExpiring
+        # A lower threshold suits certificates that are renewed every few days.
+        expr: levee_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The --{{ $labels.flag }} of {{ $labels.instance }} expires within 14 days, or cannot be read."
+          description: Replace the file. The member uses the new one without a restart.
       - alert: LeveeCorruptFile
         expr: levee_snapshot_corrupt_files_total > 0
         labels:

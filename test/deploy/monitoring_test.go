@@ -101,10 +101,10 @@ func startBackup(t *testing.T, binary, endpoint string) string {
 
 func TestAlertsAndDashboardUseRealMetricsAndLabels(t *testing.T) {
 	queries := readQueries(t)
-	binary := membertest.BuildBinary(t)
+	binary, files := membertest.BuildBinary(t), membertest.NewAuthority(t).Issue("member")
 	cluster, err := localcluster.Start(t.Context(), localcluster.Options{
 		Command: []string{binary, "serve"}, MemberCount: 2,
-		ExtraArguments: []string{"--memory-budget", "128MiB", "--witness-directory", t.TempDir()},
+		ExtraArguments: []string{"--memory-budget", "128MiB", "--witness-directory", t.TempDir(), "--cert-file", files.CertFile, "--key-file", files.KeyFile},
 	})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, cluster.Close()) }()

@@ -83,6 +83,7 @@ func Start(settings *config.Config, logger *slog.Logger) (*Member, error) {
 	plan.RegisterMetrics(m.registry)
 	m.scheduler.RegisterMetrics(m.registry)
 	m.registerVersionMetrics()
+	m.registerCertificateMetrics()
 	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m, nil
 }

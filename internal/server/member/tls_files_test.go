@@ -14,6 +14,7 @@ import (
 	"levee.example/levee/internal/server/member"
 	"levee.example/levee/internal/server/member/config"
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/tools/exposition"
 )
 
 func TestUnusableTLSFilesFailTheStart(t *testing.T) {
@@ -55,4 +56,35 @@ func TestRejectedCertificatesAreCountedAndLoggedOnce(t *testing.T) {
 		return strings.Contains(page, `levee_tls_rejections_total{listener="client"} 3`) && strings.Contains(page, `levee_tls_rejections_total{listener="peer"} 3`) &&
 			strings.Count(readLog(), `subject="CN=foreign"`) == 2
 	}, testTimeout, 10*time.Millisecond)
+}
+
+func TestCertificateExpiryFollowsTheFiles(t *testing.T) {
+	t.Parallel()
+	authority, m := membertest.NewAuthority(t), membertest.New(t, "a")
+	files, firstExpiry := authority.Issue("a"), authority.NotAfter.Unix()
+	m.RequireTLS(membertest.NewAuthority(t).Issue("a"))
+	membertest.StartMembers([]*membertest.Member{m}, "--peer-cert-file", files.CertFile, "--peer-key-file", files.KeyFile, "--peer-trusted-ca-file", files.TrustedCAFile)
+	requireExpiry := func(flag string, expectedSeconds int64) {
+		families, err := exposition.FetchFamilies(t.Context(), newHTTPClient(m.ClientTLS), m.ClientURL)
+		require.NoError(t, err)
+		require.Len(t, families["levee_certificate_expiry_timestamp_seconds"].GetMetric(), 4)
+		require.EqualValues(t, expectedSeconds, families.SumSeries("levee_certificate_expiry_timestamp_seconds", flag), flag)
+	}
+	readFile := func(path string) []byte {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return content
+	}
+	requireExpiry("peer-cert-file", firstExpiry)
+	requireExpiry("peer-trusted-ca-file", firstExpiry)
+
+	authority.NotAfter = authority.NotAfter.Add(time.Hour)
+	later := readFile(authority.Issue("a").CertFile)
+	for _, path := range []string{files.CertFile, files.TrustedCAFile} {
+		require.NoError(t, os.WriteFile(path, slices.Concat(later, readFile(path)), 0o600))
+	}
+	requireExpiry("peer-cert-file", firstExpiry)
+	requireExpiry("peer-trusted-ca-file", authority.NotAfter.Unix())
+	require.NoError(t, os.Remove(files.CertFile))
+	requireExpiry("peer-cert-file", 0)
 }

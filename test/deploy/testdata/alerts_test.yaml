@@ -31,6 +31,8 @@ tests:
       - {series: 'levee_log_retained_bytes{instance="c",member="b"}', values: 67108864x20}
       - {series: 'levee_member_needs_snapshot{instance="c",member="a"}', values: 1x20}
       - {series: 'levee_member_needs_snapshot{instance="c",member="b"}', values: 0x20}
+      - {series: 'levee_certificate_expiry_timestamp_seconds{instance="a",flag="cert-file"}', values: 1000000x20}
+      - {series: 'levee_certificate_expiry_timestamp_seconds{instance="b",flag="cert-file"}', values: 2000000x18 0 2000000}
       - {series: 'levee_disk_verified{instance="a"}', values: 0x20}
       - {series: 'levee_disk_verified{instance="b"}', values: 1x20}
       - {series: 'levee_snapshot_corrupt_files_total{instance="a"}', values: 1x20}
@@ -55,6 +57,7 @@ tests:
           - {labels: '{alertname="LeveeMemoryPressure",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeMemoryBudgetReduced",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeMemoryLimitUnknown",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveeCertificateExpiring",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeRequestsRefused",instance="a"}', value: 1}
           - {labels: '{alertname="LeveePoolNearlyFull",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeListsQueued",instance="a"}', value: 1}

@@ -25,11 +25,13 @@ type Authority struct {
 	certificate *x509.Certificate
 	key         *ecdsa.PrivateKey
 	files       transport.TLSInfo
+	// NotAfter is the expiry of the certificates that are issued from now on.
+	NotAfter time.Time
 }
 
 // NewAuthority creates a self-signed authority.
 func NewAuthority(t testing.TB) *Authority {
-	authority := &Authority{t: t}
+	authority := &Authority{t: t, NotAfter: time.Now().Add(24 * time.Hour)}
 	template := &x509.Certificate{Subject: pkix.Name{CommonName: "authority"}, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign}
 	authority.certificate, authority.key, authority.files = authority.sign(template)
 	return authority
@@ -66,7 +68,7 @@ func (a *Authority) CreateRevocationList(revoked ...transport.TLSInfo) []byte {
 func (a *Authority) sign(template *x509.Certificate) (*x509.Certificate, *ecdsa.PrivateKey, transport.TLSInfo) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(a.t, err)
-	template.NotBefore, template.NotAfter = time.Now().Add(-time.Hour), time.Now().Add(24*time.Hour)
+	template.NotBefore, template.NotAfter = time.Now().Add(-time.Hour), a.NotAfter
 	parent, parentKey := a.certificate, a.key
 	if parent == nil {
 		parent, parentKey = template, key
