@@ -149,7 +149,7 @@ Without that test, the round had 0.6 s alone and 1.6 s in the whole run, at 0dab
 | Round | Result | Cause |
 |---|---|---|
 | 1000001 | 259 MiB unaccounted, against a limit of 220 | In the replays, [released watch buffers](bugs/released-watch-buffers-stay-live.md). Fixed |
-| 4 | 103 MiB | In the replays, the [stacks of ending streams](bugs/stacks-of-ending-streams.md). Open |
+| 4 | 103 MiB | In the replays, the [stacks of ending streams](bugs/goroutines-of-waiting-watch-streams.md). Open |
 | 10, 13 | 153 and 176 MiB | Unknown. One replay each, with one member and that fix, had none |
 | 16 | Its clients did not start within 12 minutes | Very likely `NOSPACE`, see below |
 

@@ -8,21 +8,8 @@ The member was OOM-killed in 3 of 4 runs. Before the close, live memory exceeded
 **Cause.** A stream is not charged for a stack. Each stream within a large revision had one goroutine that renewed its pin (`holdPin`), and one that waited for `watch_send` (`awaitMemory`).
 After 5 s, a blocked stream would have got a third, which waits for its turn to spill (`startSpill`).
 
-**Partial fix.** One goroutine of the hub renews all pins. Spills go through a `taskQueue`, which has 256 workers and at least one for each connection with a task.
-A stream that waits for memory still has its goroutine.
+A stream that ended started two more: one of `context.AfterFunc`, and one that skipped the charge so that a stream can always end. Random overload in 2 GiB once had 76,000 of those, with 239 MiB of stacks.
 
-**Failed attempt (7e2d608).** The waits for memory had such a queue too, and the monitor tried to reserve memory for the queued streams every 250 ms. That gave 450 goroutines, and 72 to 83% in 14 rounds.
-The tester of that fix then showed that unread streams hold all workers of their connection, because they wait for credit. A stream that was read beside 300 of them got 0 of 441 events in 44 s: the monitor's attempt never joins the pool's fair queue.
-A silent watch under stalled clients is likelier than this scenario, so that part is undone, and the tester's two scripts pass again. No test in the tree shows that starvation. Untried: a callback for credit, in place of a blocked worker.
+**Fix.** [Streams wait with callbacks](../stream-callbacks.md).
 
-**Rejected.** A plain limit on the waiters: streams that are not read wait for credit, and would hold every worker.
-A timer for each pin: all of them would expire together, and each starts a goroutine.
-
-**Result.** The tester's scenario has 26,000 goroutines before the close instead of 50,000, and about 70% of the budget instead of up to 88%. No member was killed in three runs of nine rounds, against 3 of 8 rounds before.
-**The peak during the close reached 93%, so a kill is not excluded.** [The stacks of ending streams](stacks-of-ending-streams.md) contribute to it.
-
-**Cost.** A queued spill takes about 150 bytes that are not charged. A member admits as many streams as before.
-
-**Not changed.** `checkCatchUpCredit` and `startResumption` still start one goroutine for each stream that waits there. Neither was measured with this many streams.
-
-**Tests.** `TestSpillingStreamsHaveBoundedGoroutines` had 2,000 goroutines for 1,000 streams without the fix. `TestStreamsThatWaitForMemoryHaveBoundedGoroutines` is an expected failure.
+**Tests.** `TestStreamsThatWaitForMemoryHaveBoundedGoroutines`, `TestSpillingStreamsHaveBoundedGoroutines` and `TestStacksOfEndingStreamsAreCharged`.

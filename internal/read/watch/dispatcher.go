@@ -41,7 +41,7 @@ func (h *Hub) runDispatcher() {
 		}
 		if err != nil {
 			h.options.Logger.Error("reading events for watchers failed", "published_revision", h.getPublishedRevision(), "error", err)
-			h.AbortStreams(err)
+			h.abortStreamsIf(err, func(*Stream) bool { return true })
 			_ = wait.SleepFor(h.ctx, dispatchRetryInterval) // The next iteration checks ctx.
 			continue
 		}

@@ -2,7 +2,6 @@ package watch
 
 import (
 	"fmt"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -42,7 +41,7 @@ func (s *Stream) acceptsFinalProgress() bool { return s.resumesIdleWatches() }
 
 // failLater is fail after endingIntervalCount monitor intervals. The delay also paces Patroni, which watches again at once.
 func (s *Stream) failLater(err error) {
-	time.AfterFunc(endingIntervalCount*s.hub.options.MonitorInterval, func() { s.fail(err) })
+	s.hub.timers.AfterFunc(endingIntervalCount*s.hub.options.MonitorInterval, func() { s.fail(err) })
 }
 
 // sendFinalProgress is the only step after End. It notifies no watcher that could resume without

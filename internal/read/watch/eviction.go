@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -34,7 +35,7 @@ func (r evictionReason) getDescription() string {
 // client creates before it has read it, so the status is withheld until the client reads again, and a create request withdraws it.
 type pendingEviction struct {
 	// timer makes the eviction final. The sender owns it.
-	timer *time.Timer
+	timer *wait.Timer
 }
 
 // evictionState is the part of a stream that decides its eviction.
@@ -63,7 +64,7 @@ func (s *Stream) startEvictionTimer() {
 	if pending == nil || pending.timer != nil || s.heldBytes.Load() > 0 {
 		return
 	}
-	pending.timer = time.AfterFunc(s.hub.getEvictionDelay(), func() {
+	pending.timer = s.hub.timers.AfterFunc(s.hub.getEvictionDelay(), func() {
 		if reason := reasonStalled; s.pendingEviction.Load() == pending && s.evictionReason.CompareAndSwap(nil, &reason) {
 			s.wakeSender()
 		}

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/base/invariants"
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/read/watch/history"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -62,7 +63,7 @@ type largeRevision struct {
 
 	// spill is not nil once it was started, also after its failure.
 	spill      *spill
-	spillTimer *time.Timer
+	spillTimer *wait.Timer
 }
 
 // beginLargeRevision starts to deliver the first revision of query.
@@ -211,7 +212,7 @@ func (s *Stream) isLargeRevisionOverdue() bool {
 
 func (s *Stream) wakeAfterSpillDelay() {
 	if l := s.large; l.spillTimer == nil {
-		l.spillTimer = time.AfterFunc(s.getSpillDelay(), s.wakeSender)
+		l.spillTimer = s.hub.timers.AfterFunc(s.getSpillDelay(), s.wakeSender)
 	} else {
 		l.spillTimer.Reset(s.getSpillDelay())
 	}
@@ -279,11 +280,11 @@ func (s *Stream) cancelOversizedRevision() (waitReason, error) {
 	})
 }
 
-// endLargeRevision returns to stateEvents. It requires that no goroutine owns the spill.
+// endLargeRevision returns to stateEvents. It requires that no task owns the spill.
 func (s *Stream) endLargeRevision() {
 	s.large.releasePin()
 	if ended := s.large.spill; ended != nil {
-		s.waiters.Go(func() { s.hub.releaseSpill(ended) })
+		s.hub.diskTasks.addTask(s, func() { s.hub.releaseSpill(ended) })
 	}
 	s.state, s.large = stateEvents, nil
 }

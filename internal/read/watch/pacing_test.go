@@ -22,13 +22,17 @@ type blockingScheduler struct {
 
 func (*blockingScheduler) TrySend(admission.Class, int) bool { return false }
 
-func (s *blockingScheduler) WaitToSend(ctx context.Context, _ admission.Class, _ budget.ClientID, sizeBytes int) error {
+func (s *blockingScheduler) RequestSend(ctx context.Context, _ admission.Class, _ budget.ClientID, sizeBytes int, notify func()) (cancel func()) {
 	s.requestedBytes.Add(int64(sizeBytes))
-	select {
-	case <-s.unblocked:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
+	ctx, cancel = context.WithCancel(ctx)
+	go func() {
+		select {
+		case <-s.unblocked:
+			notify()
+		case <-ctx.Done():
+		}
+	}()
+	return cancel
 }
 
 func TestOnlyCatchUpBeyondTheFreeBytesWaitsForTheScheduler(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/base/invariants"
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -28,7 +29,7 @@ type progressState struct {
 	broadcastRevision mvcc.Revision
 
 	// progressTimer exists once a watcher has asked for notifications. It sets hasProgressTick.
-	progressTimer   *time.Timer
+	progressTimer   *wait.Timer
 	hasProgressTick atomic.Bool
 	// areNotificationsDue means that a tick waits for minimumRevision to be published.
 	areNotificationsDue bool
@@ -41,7 +42,7 @@ func (s *Stream) addProgressWatcher(w *watcher, current mvcc.Revision) {
 	s.maxStartRevision = max(s.maxStartRevision, w.startRevision)
 	w.broadcastCount = s.broadcastCount
 	if w.notifiesProgress && s.progressTimer == nil {
-		s.progressTimer = time.AfterFunc(s.drawProgressInterval(), func() {
+		s.progressTimer = s.hub.timers.AfterFunc(s.drawProgressInterval(), func() {
 			s.hasProgressTick.Store(true)
 			s.wakeSender()
 		})

@@ -61,7 +61,7 @@ func (s *Stream) skipUnchangedVersion(key []byte, startRevision mvcc.Revision) (
 }
 
 // resumeOrCancelCompacted applies skipUnchangedHistory to w, whose cursor at nextRevision a compaction or a snapshot has passed.
-// The whole stream waits for that read, so the count of goroutines does not depend on the count of watchers.
+// The whole stream waits for that read, so the count of tasks does not depend on the count of watchers.
 func (s *Stream) resumeOrCancelCompacted(w *watcher, nextRevision mvcc.Revision) (waitReason, error) {
 	if !s.resumesIdleWatches() || w.hasForeignRevision || w.startRevision < s.getGapEnd(w) {
 		return s.cancelCompacted(w)
@@ -86,7 +86,7 @@ func (s *Stream) resumeOrCancelCompacted(w *watcher, nextRevision mvcc.Revision)
 func (s *Stream) startResumption(w *watcher, nextRevision mvcc.Revision) {
 	keys := w.group.keyRange
 	w.skippedRevisionCount.Store(resumptionPending)
-	s.waiters.Go(func() {
+	s.hub.diskTasks.addTask(s, func() {
 		revision, err := s.skipUnchangedHistory(keys, nextRevision)
 		if err != nil {
 			s.fail(err)

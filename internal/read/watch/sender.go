@@ -62,8 +62,8 @@ type sender struct {
 	seenWakeupCount int64
 	// nextScheduled belongs to the scheduler.
 	nextScheduled *Stream
-	// waiters counts the goroutines and queued tasks that wait for memory or a grant on behalf of the sender.
-	waiters sync.WaitGroup
+	// tasks counts the sender's queued and running tasks in a taskQueue.
+	tasks sync.WaitGroup
 	outputState
 	pacingState
 
@@ -128,6 +128,9 @@ func (s *Stream) runStep(batch *history.Batch) (waitReason, error) {
 	if invariants.Enabled {
 		invariants.Assert((s.large != nil) == (s.state >= stateMeasuring), "state %d with large revision %p", s.state, s.large)
 	}
+	if s.isAwaitingMemory.Load() {
+		s.pollMemory()
+	}
 	// An eviction takes effect between revisions, because a truncated message would hide the status.
 	isBetweenRevisions := s.large == nil || !s.large.isBegun
 	if s.evictionReason.Load() != nil && isBetweenRevisions {
@@ -164,6 +167,9 @@ func (s *Stream) runStep(batch *history.Batch) (waitReason, error) {
 func (s *Stream) endSender(err error) {
 	s.fail(err)
 	s.transport.Interrupt()
+	s.transport.CancelPoll()
+	s.releaseGrantedMemory()
+	s.cancelCatchUpGrant()
 	s.hub.spillWrites.cancelTask(s)
 	s.stopProgressTimer()
 	if s.large != nil {

@@ -90,7 +90,6 @@ func (s *senderScript) runCommand(t *testing.T, data *datadriven.TestData) strin
 		s.heldMemory, _ = pool.TryReserve(0, pool.GetAvailableBytes())
 	case "release-memory":
 		s.heldMemory.Release()
-		s.stream.waiters.Wait()
 	case "run":
 		s.runSteps()
 	case "read":

@@ -17,7 +17,7 @@ var errSpillChecksum = errors.New("checksum mismatch")
 // spill is a copy on disk of the unsent events of a large revision. A message that was begun must be completed
 // before the stream can carry anything else, and by the time its client reads again, compaction may have removed the values.
 type spill struct {
-	// isBusy means that a goroutine of Stream.waiters owns the other fields. It wakes the sender when it is done.
+	// isBusy means that a task of the stream owns the other fields. It wakes the sender when it is done.
 	isBusy atomic.Bool
 	// file is nil if the copy has failed. offsetBytes is where its next read starts.
 	file        *spillFile
@@ -56,7 +56,7 @@ func (s *Stream) startSpill() {
 }
 
 func (s *Stream) runSpillTask(owned *spill, task func(context.Context)) {
-	s.waiters.Go(s.prepareSpillTask(owned, task))
+	s.hub.diskTasks.addTask(s, s.prepareSpillTask(owned, task))
 }
 
 // prepareSpillTask gives owned to task, and returns the function that runs it.

@@ -35,9 +35,9 @@ type streamTask struct {
 	run    func()
 }
 
-// addTask counts run in s.waiters until it has returned or is removed. s must have no queued task in q.
+// addTask counts run in s.tasks until it has returned or is removed.
 func (q *taskQueue) addTask(s *Stream, run func()) {
-	s.waiters.Add(1)
+	s.tasks.Add(1)
 	clientID, task := s.transport.GetClientID(), &streamTask{stream: s, run: run}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -61,7 +61,7 @@ func (q *taskQueue) addTask(s *Stream, run func()) {
 	go func() {
 		for ; task != nil; task = q.takeTask(clientID) {
 			task.run()
-			task.stream.waiters.Done()
+			task.stream.tasks.Done()
 		}
 	}()
 }
@@ -81,14 +81,14 @@ func (q *taskQueue) takeTask(clientID budget.ClientID) *streamTask {
 	return nil
 }
 
-// cancelTask removes the task of s, unless it has started.
+// cancelTask removes the task of s, unless it has started. s must have at most one in q.
 func (q *taskQueue) cancelTask(s *Stream) {
 	clientID := s.transport.GetClientID()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if client := q.clients[clientID]; client != nil && client.elements[s] != nil {
 		client.removeElement(client.elements[s])
-		s.waiters.Done()
+		s.tasks.Done()
 	}
 }
 

@@ -11,13 +11,12 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/resource/budget"
-	"levee.example/levee/internal/tools/expectedfailure"
 )
 
 func TestSpillingStreamsHaveBoundedGoroutines(t *testing.T) { requireBoundedGoroutines(t, false) }
 
 func TestStreamsThatWaitForMemoryHaveBoundedGoroutines(t *testing.T) {
-	expectedfailure.Run(t, "too many goroutines", func(t *testing.T) { requireBoundedGoroutines(t, true) })
+	requireBoundedGoroutines(t, true)
 }
 
 // Every stream begins one large revision and waits: for memory, or for its spill. It counts goroutines, so its test must not be parallel.

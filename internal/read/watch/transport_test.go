@@ -50,11 +50,12 @@ var lastClientID atomic.Uint64
 // piece is released when the client reads it, so a client that does not call
 // receive is stalled.
 type testStream struct {
-	t        testing.TB
-	sendPool *budget.Pool
-	clientID budget.ClientID
-	server   *Stream
-	client   Client
+	pieceWaiter budget.Waiter
+	t           testing.TB
+	sendPool    *budget.Pool
+	clientID    budget.ClientID
+	server      *Stream
+	client      Client
 	// userAgent is that of grpc-go if it is empty.
 	userAgent    string
 	ctx          context.Context
@@ -169,9 +170,11 @@ func (s *testStream) TryReservePiece(sizeBytes int64) (*budget.Reservation, bool
 	return s.sendPool.TryReserve(s.clientID, sizeBytes)
 }
 
-func (s *testStream) ReservePiece(sizeBytes int64) (*budget.Reservation, error) {
-	return s.sendPool.ReserveWithoutTimeout(s.ctx, s.clientID, sizeBytes)
+func (s *testStream) PollPiece(sizeBytes int64, notify func()) *budget.Reservation {
+	return s.pieceWaiter.Poll(s.sendPool, s.clientID, sizeBytes, notify)
 }
+
+func (s *testStream) CancelPoll() { s.pieceWaiter.Cancel() }
 
 func (s *testStream) Receive(message proto.Message) (*budget.Reservation, error) {
 	requests := s.requests

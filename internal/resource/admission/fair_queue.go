@@ -35,11 +35,12 @@ func (s *Scheduler) waitForGrant(ctx context.Context, waiting *flow, client budg
 		defer s.mutex.Unlock()
 		return s.startRequestLocked(waiting, tenant.Priority, int64(unitCount), now), nil
 	}
-	added := waiting.requests.PushRequest(tenant, fairqueue.Request{Client: client, Cost: int64(unitCount)}, grant{done: make(chan struct{})})
+	done := make(chan struct{})
+	added := waiting.requests.PushRequest(tenant, fairqueue.Request{Client: client, Cost: int64(unitCount)}, grant{notify: func() { close(done) }})
 	s.dispatchLocked(now)
 	s.mutex.Unlock()
 	select {
-	case <-added.Value.done:
+	case <-done:
 		return added.Value.chargedCost, nil
 	case <-ctx.Done():
 	}
@@ -81,7 +82,7 @@ func (s *Scheduler) dispatchLocked(now time.Time) {
 		}
 		granted := next.requests.PopEntry()
 		granted.Value.chargedCost = s.startRequestLocked(next, granted.Tenant.Priority, granted.Cost, now)
-		close(granted.Value.done)
+		granted.Value.notify()
 	}
 }
 

@@ -18,7 +18,7 @@ type flow struct {
 
 // grant is the answer to a waiting request.
 type grant struct {
-	// chargedCost is set before done is closed.
+	// chargedCost is set before notify runs, under the Scheduler's mutex.
 	chargedCost cost
-	done        chan struct{}
+	notify      func()
 }

@@ -50,6 +50,12 @@ type Stream interface {
 	Abort()
 }
 
+// LocalStream is a call that the member makes for one of its own methods, such as Lock.
+type LocalStream interface {
+	Stream
+	IsLocal()
+}
+
 // longLivedStream keeps a call open without a goroutine.
 type longLivedStream interface {
 	ServeRequests(handleRequest func() error, finish func(error) error) error

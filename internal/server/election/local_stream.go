@@ -30,6 +30,7 @@ type localStream struct {
 	cancel context.CancelCauseFunc
 	// responsePool holds whole responses, and piecePool their pieces until they are copied.
 	responsePool, piecePool *budget.Pool
+	pieceWaiter             budget.Waiter
 	request                 proto.Message
 	consume                 func(encoded []byte) error
 	// cancelInterruption undoes InterruptAfter.
@@ -187,6 +188,15 @@ func (s *localStream) TryReservePiece(sizeBytes int64) (*budget.Reservation, boo
 	}
 	return s.piecePool.TryReserve(s.GetClientID(), sizeBytes)
 }
+
+func (s *localStream) PollPiece(sizeBytes int64, notify func()) *budget.Reservation {
+	return s.pieceWaiter.Poll(s.piecePool, s.GetClientID(), sizeBytes, notify)
+}
+
+func (s *localStream) CancelPoll() { s.pieceWaiter.Cancel() }
+
+// IsLocal implements api.LocalStream.
+func (s *localStream) IsLocal() {}
 
 // isPieceCovered reports whether a piece needs no reservation. The result of a write must not wait for the caller's unread lists.
 func (s *localStream) isPieceCovered(sizeBytes int64) bool {

@@ -22,10 +22,11 @@ type stream struct {
 	*rpc.HTTPCall
 	*requestReader
 	*pieceQueue
-	ctx       context.Context
-	cancel    context.CancelFunc
-	header    http.Header
-	responses *budget.Pool
+	ctx         context.Context
+	cancel      context.CancelFunc
+	header      http.Header
+	responses   *budget.Pool
+	pieceWaiter budget.Waiter
 
 	certificateName string
 	// nextMessageBytes is the argument of BeginMessage, until the following WritePiece.
@@ -116,6 +117,12 @@ func (s *stream) TryReservePiece(sizeBytes int64) (*budget.Reservation, bool) {
 	}
 	return s.responses.TryReserve(s.GetClientID(), sizeBytes)
 }
+
+func (s *stream) PollPiece(sizeBytes int64, notify func()) *budget.Reservation {
+	return s.pieceWaiter.Poll(s.responses, s.GetClientID(), sizeBytes, notify)
+}
+
+func (s *stream) CancelPoll() { s.pieceWaiter.Cancel() }
 
 func (s *stream) isCovered(sizeBytes int64) bool {
 	return sizeBytes <= maxUnreservedBytes && s.getQueuedBytes() == 0

@@ -51,7 +51,9 @@ type streamInput struct {
 
 func (s *Stream) refuseInputLocked(refusal error) {
 	s.input.refusal = cmp.Or(s.input.refusal, refusal)
-	s.Interrupt()
+	if s.transport.CancelContext(); s.state == streamIdle {
+		go s.Interrupt()
+	}
 }
 
 // measureSilenceLocked returns the running time since the stream last received data.

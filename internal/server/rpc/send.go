@@ -100,7 +100,7 @@ func (s *Stream) ReservePiece(sizeBytes int64) (*budget.Reservation, error) {
 			return nil, err
 		}
 	}
-	return s.reserveOutsideHeadroom(sizeBytes)
+	return s.waitForPiece(sizeBytes)
 }
 
 // TryReservePiece reports false where ReservePiece would wait.

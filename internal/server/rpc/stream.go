@@ -26,6 +26,8 @@ const (
 	// streamIdle is a stream in ServeRequests that has no goroutine. streamWaking is one that needs a goroutine, and has no memory for it.
 	streamIdle
 	streamWaking
+	// streamEnding is one whose context has ended, and that waits in endingQueue.
+	streamEnding
 	// streamFinished follows the handler's end, and lasts until the stream's frames have left the transport.
 	streamFinished
 )
@@ -52,8 +54,11 @@ type Stream struct {
 	isInsideMessage bool
 	// hasResponse is set by the first write, under connection.mutex.
 	hasResponse bool
-	// pieceWaitStartTime is the running time at which ReservePiece began to wait for memory, or zero.
+	// pieceWaitStartTime is the running time at which ReservePiece or PollPiece began to wait for memory, or zero.
 	pieceWaitStartTime atomic.Int64
+	// pieceWaiter belongs to the sending goroutine, which also sets headroomWait.
+	pieceWaiter  budget.Waiter
+	headroomWait atomic.Pointer[headroomWait]
 
 	// The fields below are protected by connection.mutex.
 	state      streamState
@@ -152,7 +157,7 @@ func (s *Stream) Interrupt() { s.transport.Interrupt() }
 // InterruptAfter interrupts the stream when lifetime ends. getError then replaces the handler's result.
 // A handler calls it at most once.
 func (s *Stream) InterruptAfter(lifetime context.Context, getError func() error) {
-	cancelInterrupt := context.AfterFunc(lifetime, s.Interrupt)
+	cancelInterrupt := s.connection.server.lifetimeCallbacks.AfterFunc(lifetime, s.Interrupt)
 	s.mapResult = func(err error) error {
 		if cancelInterrupt() {
 			return err

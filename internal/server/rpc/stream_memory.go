@@ -189,7 +189,7 @@ func (s *Stream) updateChargeLocked() bool {
 	switch s.state {
 	case streamQueued:
 		return s.tryResizePausedInputLocked(memory.getQueuedBytes())
-	case streamIdle, streamWaking:
+	case streamIdle, streamWaking, streamEnding:
 		return memory.tryResize(memory.fixedBytes + roundInputBytes(memory.bufferBytes-coveredIdleInputBytes))
 	default:
 		sizeBytes := s.getRunningChargeLocked(s.input.bodyBytes)

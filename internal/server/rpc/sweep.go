@@ -163,7 +163,10 @@ func (c *connection) sweepStreams(status *http2.ConnectionStatus, usage *connect
 		stallDurations[(*Stream)(stalled.Memory.(*streamAccount))] = stalled.Duration
 	}
 	heapBytes, canSend := int64(status.WriteBufferBytes), status.HasCredit && status.SocketStallDuration == 0
+	var headroom headroomCheck
 	for _, stream := range c.streams {
+		var awaitsHeadroom bool
+		actions, awaitsHeadroom = headroom.appendDueNotification(actions, stream)
 		stream.stall.duration = stallDurations[stream]
 		actions = stream.stall.appendDueReport(actions)
 		usage.stallDuration = max(usage.stallDuration, stream.stall.duration)
@@ -181,7 +184,7 @@ func (c *connection) sweepStreams(status *http2.ConnectionStatus, usage *connect
 		if stream.tryDequeueCanceledLocked() {
 			actions = append(actions, func() { stream.finishCall(stream.Context().Err()) })
 		}
-		isBusy = isBusy || stream.input.waitStartTime != 0 || stream.state == streamWaking || stream.state == streamFinished
+		isBusy = isBusy || awaitsHeadroom || stream.input.waitStartTime != 0 || stream.state == streamWaking || stream.state == streamEnding || stream.state == streamFinished
 	}
 	// The transport's own reservation covers its heap first, and then its unsent data.
 	usage.writeBufferBytes = max(heapBytes-c.memory.buffers.reservedBytes, 0)
