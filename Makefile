@@ -30,7 +30,7 @@ export PATH := $(CURDIR)/bin:$(PATH)
 # every thread of the process, and multiplies its page faults. Both are slow in a virtual machine.
 export GORACE := clear_shadow_mmap_threshold=1073741824
 
-.PHONY: build storm test quick-test lint unit-test protocol-test simulation-test cluster-test kubernetes-test kube-apiserver-test s3-test patroni-test migration-fault-test format-fixtures dist clean
+.PHONY: build storm test quick-test lint unit-test protocol-test simulation-test cluster-test kubernetes-test kube-apiserver-test store-comparison-test s3-test patroni-test migration-fault-test format-fixtures dist clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -81,6 +81,9 @@ kubernetes-test: build
 
 kube-apiserver-test: build $(KUBE_APISERVERS)
 	for binary in $(abspath $(KUBE_APISERVERS)); do KUBE_APISERVER=$$binary $(KUBERNETES_TEST) -v ./apiserver || exit; done
+
+store-comparison-test: bin/mvcc-0.5.0.test
+	go test ./internal/storage/mvcc -count=1 -timeout 60m -run RandomHistoriesEqualRelease -release-binary $(CURDIR)/$< -comparison-seeds 120 -comparison-steps 100
 
 s3-test: bin/weed
 	go test $(RACE_FLAG) -tags invariants,s3 -count=1 -run TestBucket ./internal/transfer/backup
@@ -136,6 +139,15 @@ bin/levee-0.1.0 bin/levee-0.2.0 bin/levee-0.3.0 bin/levee-0.4.0 bin/levee-0.5.0:
 	rm -rf $@-source && mkdir -p $@-source
 	git archive $(RELEASE_$(subst .,_,$*)_COMMIT) | tar -x -C $@-source
 	go build -C $@-source -buildvcs=false -o $(CURDIR)/$@ ./cmd/levee
+	rm -r $@-source
+
+# The store of release 0.5.0 with today's random histories. Its results for the default flags are in
+# internal/storage/mvcc/testdata/release-0.5.0; -transcript-directory writes them.
+bin/mvcc-0.5.0.test: internal/storage/mvcc/release_comparison_test.go
+	rm -rf $@-source && mkdir -p $@-source
+	git archive $(RELEASE_0_5_0_COMMIT) | tar -x -C $@-source
+	cp $< $@-source/$<
+	go test -C $@-source -c -o $(CURDIR)/$@ ./internal/storage/mvcc
 	rm -r $@-source
 
 bin/kube-apiserver-1.34:
