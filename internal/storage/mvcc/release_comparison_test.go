@@ -247,9 +247,10 @@ func (e *comparedEntry) requireNoError(err error) {
 func (e *comparedEntry) executeEntry(index uint64) string {
 	// No format after version.Format4 changes a result. So each build ends at its own latest format, and upgrades a store with a history to it.
 	firstUpgradeIndex, lastUpgradeIndex := 1+e.seed%4/3*8, 10+e.seed*7%15
-	if index == firstUpgradeIndex {
+	switch index {
+	case firstUpgradeIndex:
 		e.requireNoError(e.writer.UpgradeFormat(version.MaxFormat - 1))
-	} else if index == lastUpgradeIndex {
+	case lastUpgradeIndex:
 		e.requireNoError(e.writer.UpgradeFormat(version.MaxFormat))
 	}
 	for range 1 + e.random.IntN(12) {
