@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,7 +16,7 @@ import (
 func (x *Index) openDB() (*pebble.DB, error) {
 	pebbleOptions := x.newPebbleOptions()
 	x.tableFS = &tableHeadFS{FS: pebbleOptions.FS, directory: x.options.Directory}
-	pebbleOptions.FS = x.tableFS
+	pebbleOptions.FS = lockMarkingFS{x.tableFS}
 	if x.options.IsReadOnly {
 		description, err := pebble.Peek(x.options.Directory, x.options.FS)
 		switch {
@@ -32,7 +31,7 @@ func (x *Index) openDB() (*pebble.DB, error) {
 	} else if err := x.advanceFileNumber(); err != nil {
 		return nil, err
 	}
-	return pebble.Open(x.options.Directory, pebbleOptions)
+	return openWithValidOptions(x.options.Directory, pebbleOptions)
 }
 
 // advanceFileNumber makes new tables start at the current time in microseconds, so that they do not repeat the names, and thus the
@@ -84,15 +83,6 @@ func (x *Index) checkOpeningMemory() error {
 func (x *Index) openReadOnlyDB(path string) (*pebble.DB, error) {
 	pebbleOptions := x.newPebbleOptions()
 	pebbleOptions.ReadOnly, pebbleOptions.Cache, pebbleOptions.CacheSize = true, nil, ReadOnlyCacheBytes
-	return pebble.Open(path, pebbleOptions)
-}
-
-// ClassifyOpenError marks as ErrCorrupt every failure of pebble.Open that is not the operating
-// system's. Pebble reports most damaged or missing files without marking them. The caller
-// has already ruled out an unknown format.
-func ClassifyOpenError(err error) error {
-	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	pebbleOptions.FS = lockMarkingFS{pebbleOptions.FS}
+	return openWithValidOptions(path, pebbleOptions)
 }
