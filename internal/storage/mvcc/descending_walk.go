@@ -44,6 +44,7 @@ func (e *engine) walkVersionsDescending(r KeyRange, at Sequence, maxKeyCount int
 		return 0, nil, err
 	}
 	defer closeIterator(iterator, &err)
+	defer e.reportIfSparse(iterator, bounds.LowerBound, bounds.UpperBound)
 	if err := checkRetained(at, e.getStateFloor()); err != nil {
 		return 0, nil, err
 	}

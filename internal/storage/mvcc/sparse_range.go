@@ -25,8 +25,11 @@ type sparseRange struct{ start, end []byte }
 
 // countExcessSteps estimates the steps that iterator has made over reclaimed rows.
 func countExcessSteps(iterator *pebble.Iterator) int {
-	stepCounts := iterator.Stats().ForwardStepCount
-	return stepCounts[pebble.InternalIterCall] - maxStepsPerCall*stepCounts[pebble.InterfaceCall]
+	stats := iterator.Stats()
+	countSteps := func(kind pebble.IteratorStatsKind) int {
+		return stats.ForwardStepCount[kind] + stats.ReverseStepCount[kind]
+	}
+	return countSteps(pebble.InternalIterCall) - maxStepsPerCall*countSteps(pebble.InterfaceCall)
 }
 
 // reportIfSparse requests a compaction of the rows that iterator has walked, if they were sparse. It
@@ -37,7 +40,9 @@ func (e *engine) reportIfSparse(iterator *pebble.Iterator, lowerBound, upperBoun
 	if countExcessSteps(iterator)*stepWeight < minSparseStepCount {
 		return
 	}
-	if iterator.Valid() {
+	if isDescending := iterator.Stats().ReverseSeekCount[pebble.InterfaceCall] > 0; iterator.Valid() && isDescending {
+		lowerBound = bytes.Clone(iterator.Key())
+	} else if iterator.Valid() {
 		upperBound = bytes.Clone(iterator.Key())
 	}
 	e.sparseRange.Store(&sparseRange{start: lowerBound, end: upperBound})

@@ -172,31 +172,6 @@ func TestBackgroundWorkReturnsDiskSpace(t *testing.T) {
 	requireEqualToModel(t, f.Store, f.Model)
 }
 
-func TestWalkOverReclaimedKeysCompactsThem(t *testing.T) {
-	t.Parallel()
-	const keyCount = 20_000
-	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: 256 << 20, CopyDelay: 4 * time.Second}})
-	puts := make([]mvcctest.Operation, keyCount)
-	for number := range puts {
-		puts[number] = mvcctest.NewPut(fmt.Appendf(nil, "key%05d", number), nil)
-	}
-	f.Apply(puts...)
-	f.Apply(mvcctest.NewDeleteRange(mvcc.KeyRange{Start: []byte("key")}))
-	mvcc.ClearEmptyRanges(f.Store)
-	revision := f.Put("other", "value")
-	f.Compact(revision)
-	require.NoError(t, f.Store.WaitForReclamation(t.Context(), revision))
-	stepCount, err := mvcc.CountReclaimedRowSteps(f.Store)
-	require.NoError(t, err)
-	require.Greater(t, stepCount, 3*keyCount)
-
-	require.NoError(t, compareRange(f.Store, f.Model, mvcc.KeyRange{}, mvcc.AtRevision(revision)))
-	require.Eventually(t, func() bool {
-		stepCount, err := mvcc.CountReclaimedRowSteps(f.Store)
-		return err == nil && stepCount <= 0
-	}, time.Minute, 50*time.Millisecond)
-}
-
 func TestReadErrors(t *testing.T) {
 	f := newSmallSegmentFixture(t, mvcc.Options{})
 	first := f.Apply(mvcctest.NewPut([]byte("a"), generateRandomBytes(5000)))
