@@ -180,10 +180,10 @@ func (h *peerHandler) HandleDisconnected(id uint64, lane peer.Lane) {
 	}
 }
 
-func (h *peerHandler) HandleRoundTrip(id uint64, _ time.Duration) {
+func (h *peerHandler) HandleRoundTrip(id uint64, minRoundTrip time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.core.HandleRoundTrip(NodeID(id))
+	h.core.HandleRoundTrip(NodeID(id), minRoundTrip)
 }
 
 func (h *peerHandler) HandleMessages(sender peer.Credentials, incarnation uint64, encoded [][]byte) error {

@@ -91,7 +91,6 @@ func (n *Node) ProposeWithOptions(ctx context.Context, data []byte, options Prop
 	}
 	proposal := n.proposals.Get().(*protocol.Proposal)
 	proposal.Data, proposal.AwaitsApply, proposal.Charge = data, options.AwaitsApply, options.Charge
-	n.entryPacer.recordRequest(time.Now())
 	err = n.core.Propose(proposal)
 	n.unlock()
 	if err != nil {

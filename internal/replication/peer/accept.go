@@ -180,7 +180,7 @@ func (t *Transport) receiveMessages(r *remote, request hello, connection net.Con
 		if isEcho {
 			sendTime, receiveTime := time.Duration(binary.LittleEndian.Uint64(payload)), time.Since(startTime)
 			r.metrics.roundTrip.Observe((receiveTime - sendTime).Seconds())
-			t.options.Handler.HandleRoundTrip(r.id, receiveTime-sendTime)
+			t.options.Handler.HandleRoundTrip(r.id, r.minRoundTrip.addSample(receiveTime-sendTime))
 			if probeRequests != nil {
 				peerTime := time.Duration(binary.LittleEndian.Uint64(payload[pingSizeBytes:]))
 				t.options.LinkObserver.ObserveLinkDelay(estimator.addEcho(sendTime, peerTime, receiveTime), receiveTime-sendTime)

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"net"
+	"sync"
 	"time"
 )
 
@@ -27,6 +28,23 @@ func (m *windowedMinimum) addValue(now, value time.Duration) (excess time.Durati
 		m.current = min(m.current, value)
 	}
 	return value - min(m.current, m.previous)
+}
+
+// sharedMinimum is a windowedMinimum for concurrent use. The zero value is ready to use.
+type sharedMinimum struct {
+	mutex     sync.Mutex
+	startTime time.Time
+	minimum   windowedMinimum
+}
+
+// addSample returns the minimum, which includes sample.
+func (m *sharedMinimum) addSample(sample time.Duration) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.startTime.IsZero() {
+		m.startTime = time.Now()
+	}
+	return sample - m.minimum.addValue(time.Since(m.startTime), sample)
 }
 
 // delayEstimator finds how long the pings of one connection wait in queues on their way out.

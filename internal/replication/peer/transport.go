@@ -69,8 +69,8 @@ type Handler interface {
 	SetIncarnation(id, incarnation uint64)
 	HandleConnected(id uint64, lane Lane)
 	HandleDisconnected(id uint64, lane Lane)
-	// HandleRoundTrip reports the round-trip time of a ping on either lane of member id.
-	HandleRoundTrip(id uint64, roundTrip time.Duration)
+	// HandleRoundTrip reports the echo of a ping on any lane of member id, with the lowest recent round-trip time of all lanes.
+	HandleRoundTrip(id uint64, minRoundTrip time.Duration)
 	// HandleMessages owns each message, but not the slice. An error closes the connection.
 	HandleMessages(sender Credentials, incarnation uint64, messages [][]byte) error
 	// HandleStream serves the other end of OpenStream. The stream is closed when it returns.
@@ -231,9 +231,10 @@ func (t *Transport) getURLs(r *remote) []string {
 
 // remote is one peer.
 type remote struct {
-	id      uint64
-	links   [laneCount]*Link
-	metrics *peerMetrics
+	minRoundTrip sharedMinimum
+	id           uint64
+	links        [laneCount]*Link
+	metrics      *peerMetrics
 	// ctx ends when the peer is removed.
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -312,7 +312,7 @@ func (c *Core) reconfigureRaft(next membership.State) {
 	for _, member := range c.cluster.Members {
 		if _, exists := next.GetMember(member.ID); !exists {
 			apply(raftpb.ConfChangeRemoveNode, member.ID)
-			c.restartReadRound()
+			c.restartReadRounds()
 		}
 	}
 }
@@ -335,5 +335,6 @@ func (c *Core) setCluster(cluster membership.State) {
 	for _, id := range cluster.RemovedIDs {
 		delete(c.peers, id)
 		c.health.monitor.RemovePeer(id)
+		c.pacing.RemovePeer(id)
 	}
 }

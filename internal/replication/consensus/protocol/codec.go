@@ -58,6 +58,15 @@ func (e *Encoder) Encode(message Message) []Piece {
 		e.appendUint64s(message.ID)
 	case readResponse:
 		e.appendUint64s(message.ID, message.Index)
+	case readGrant:
+		e.appendUint64s(message.ID, message.Term, message.Index, message.NeededCount)
+		for _, voter := range message.Voters {
+			e.appendUint64s(uint64(voter.ID), voter.Incarnation, voter.Epoch.Index, voter.Epoch.Term)
+		}
+	case termRequest:
+		e.appendUint64s(message.ID)
+	case termResponse:
+		e.appendUint64s(message.ID, message.Term, message.Epoch.Index, message.Epoch.Term)
 	default:
 		e.buffer = appendJSON(e.buffer, message)
 	}
@@ -107,7 +116,7 @@ func DecodeMessage(data []byte) (Message, error) {
 	case kindRaft:
 		message = decodeRaftMessage(&reader)
 	case kindRaftWithEpoch:
-		epoch := raftlog.EntryID{Index: reader.readUint64(), Term: reader.readUint64()}
+		epoch := decodeEpoch(&reader)
 		decoded := decodeRaftMessage(&reader)
 		decoded.Epoch = epoch
 		message = decoded
@@ -134,8 +143,14 @@ func DecodeMessage(data []byte) (Message, error) {
 		}
 		charged.Batch = reader.readRemainder()
 		message = charged
-	case kindReadRequest:
-		message = readRequest{ID: reader.readUint64()}
+	case kindReadRequest, kindReadRequestWithGrant:
+		message = readRequest{ID: reader.readUint64(), NeedsGrant: kind == kindReadRequestWithGrant}
+	case kindReadGrant:
+		message = decodeReadGrant(&reader)
+	case kindTermRequest:
+		message = termRequest{ID: reader.readUint64()}
+	case kindTermResponse:
+		message = termResponse{ID: reader.readUint64(), Term: reader.readUint64(), Epoch: decodeEpoch(&reader)}
 	case kindReadResponse:
 		message = readResponse{ID: reader.readUint64(), Index: reader.readUint64()}
 	case kindForwardRefusal:
@@ -175,6 +190,18 @@ func DecodeMessage(data []byte) (Message, error) {
 func decodeJSON[T Message](reader *byteReader) (message T) {
 	reader.err = json.Unmarshal(reader.readRemainder(), &message)
 	return message
+}
+
+func decodeEpoch(reader *byteReader) raftlog.EntryID {
+	return raftlog.EntryID{Index: reader.readUint64(), Term: reader.readUint64()}
+}
+
+func decodeReadGrant(reader *byteReader) readGrant {
+	grant := readGrant{ID: reader.readUint64(), Term: reader.readUint64(), Index: reader.readUint64(), NeededCount: reader.readUint64()}
+	for reader.hasMore() {
+		grant.Voters = append(grant.Voters, voterProcess{ID: NodeID(reader.readUint64()), Incarnation: reader.readUint64(), Epoch: decodeEpoch(reader)})
+	}
+	return grant
 }
 
 // decodedRaftMessage and decodedEntry hold a protobuf struct and the targets

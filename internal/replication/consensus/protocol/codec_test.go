@@ -42,7 +42,8 @@ func listSampleMessages() []Message {
 	entry := raftlog.EntryID{Index: 1 << 63, Term: 2}
 	return []Message{
 		forward{Term: 1, Batch: newSampleBatch()}, forwardRefusal{1, 2, &capacity.Limits{FullVoter: 3}},
-		forward{Term: 1, Batch: newSampleBatch(), Charge: capacity.Amounts{1, 2, 3, 4}}, readRequest{1}, readResponse{1, 2},
+		forward{Term: 1, Batch: newSampleBatch(), Charge: capacity.Amounts{1, 2, 3, 4}}, readRequest{ID: 1}, readResponse{1, 2},
+		readRequest{ID: 1, NeedsGrant: true}, readGrant{1, 2, 3, 4, []voterProcess{{5, 6, entry}, {ID: 7}}}, termRequest{1}, termResponse{1, 2, entry},
 		followerStatus{Term: 1, AppliedIndex: 2, IsVerified: true, Attributes: &membership.Member{Name: "name"}},
 		retentionNotice{Term: 1, Holds: []retentionHold{{ID: 1, FirstIndex: 2, FollowsSnapshot: true}}},
 		changeRequest{Term: 1, Change: newAddChange(1, true)}, changeRefusal{RequestID: 1, Error: *NewRemoteError(ErrTimeout)},

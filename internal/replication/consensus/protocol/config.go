@@ -101,6 +101,12 @@ const (
 	ruleRemoveLostVotersFirst
 	ruleRecordedBarrier
 	ruleSupersededEntries
+	ruleBatchOrder
+	ruleReadOrder
+	ruleReadTerm
+	ruleReadProcess
+	ruleReadDemotedVoter
+	ruleCount
 )
 
 func (c *Config) enforcesRule(rule safetyRule) bool { return c.omittedRule != rule }

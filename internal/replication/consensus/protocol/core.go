@@ -1,16 +1,19 @@
 // Package protocol is the deterministic part of consensus: Raft, proposal
 // batching, reads, membership, log retention and disk recovery. Ticks, messages
 // and completed work go into a Core; messages and new work come out through its
-// Host. It has no goroutines, sockets or clock, so the same code runs in
+// Host. It has no goroutines, sockets or clock of its own, so the same code runs in
 // production and in the seeded simulation.
 package protocol
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/replication/consensus/pacing"
 	"levee.example/levee/internal/replication/leadership"
 	"levee.example/levee/internal/storage/raftlog"
 )
@@ -50,6 +53,7 @@ type Core struct {
 
 	learnerAppends learnerAppends
 	health         healthState
+	pacing         *pacing.Scheduler
 
 	writes        writeState
 	election      electionState
@@ -123,7 +127,7 @@ func NewCore(config *Config, disk *Disk, host Host) (*Core, error) {
 		// If the directory is an old copy, the cluster of an earlier forced recovery may be running.
 		c.resetElectionTimeout()
 	}
-	c.health.monitor = c.newMonitor()
+	c.health.monitor, c.pacing = c.newMonitor(), pacing.NewScheduler(host)
 	c.replacement.discardedThrough = disk.identity.DiscardedThrough
 	c.reads.nextID = config.Incarnation
 	c.retention.holds = map[NodeID]retentionHold{}
@@ -214,11 +218,18 @@ func (c *Core) HandleConnected(id NodeID) {
 	c.requestAdmission()
 }
 
-// HandleRoundTrip reports that member id has answered a ping.
-func (c *Core) HandleRoundTrip(id NodeID) {
+// HandleRoundTrip reports that member id has answered a ping. minRoundTrip is the lowest recent round-trip time.
+func (c *Core) HandleRoundTrip(id NodeID, minRoundTrip time.Duration) {
 	c.setPeerConnected(id, true)
 	c.recordHeardPeer(id)
+	c.pacing.SetRoundTrip(id, minRoundTrip)
+	c.updatePacing()
 }
+
+func (c *Core) updatePacing() { c.pacing.UpdateLinks(c.id, c.leader, c.known.GetVoterIDs()) }
+
+// HandleTimer reports that the timer of Host.SetTimer has expired.
+func (c *Core) HandleTimer() { c.pacing.HandleTimer() }
 
 func (c *Core) setPeerConnected(id NodeID, isConnected bool) {
 	if peer := c.peers[id]; peer != nil {
@@ -229,6 +240,8 @@ func (c *Core) setPeerConnected(id NodeID, isConnected bool) {
 // HandleDisconnected reports that the connection to id has failed.
 func (c *Core) HandleDisconnected(id NodeID) {
 	c.setPeerConnected(id, false)
+	c.pacing.RemovePeer(id)
+	c.updatePacing()
 	if c.leading != nil {
 		c.leading.getFollower(id).process.activeUntil = c.now
 	} else if id == c.leader {
@@ -253,7 +266,13 @@ func (c *Core) Step(from NodeID, incarnation uint64, message Message) {
 	case forwardRefusal:
 		c.handleForwardRefusal(message)
 	case readResponse:
-		c.confirmRead(message.ID, message.Index, 0)
+		c.confirmReads(message.ID, message.Index, 0)
+	case readGrant:
+		c.handleReadGrant(message)
+	case termRequest:
+		c.handleTermRequest(from, message)
+	case termResponse:
+		c.handleTermResponse(from, incarnation, message)
 	case retentionNotice:
 		c.handleRetentionNotice(from, message)
 	case relayAssignment:
@@ -341,6 +360,7 @@ func (c *Core) mirrorState(ready *raft.Ready) {
 	previousTerm, previousVote, previousRole, previousLeader := c.term, c.vote, c.role, c.leader
 	if ready.HardState != nil {
 		c.term, c.vote, c.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
+		c.pacing.RecordCompletion(pacing.Entry, c.commit)
 	}
 	if ready.SoftState != nil {
 		c.role, c.leader = ready.RaftState, NodeID(ready.Lead)
@@ -374,6 +394,8 @@ func (c *Core) handleLeaderChange() {
 		return
 	}
 	c.health.monitor.ResetSilence()
+	c.pacing.ResetRounds()
+	c.updatePacing()
 	c.Logger.Info("leader is known", "leader", c.leader, "term", c.term)
 	c.recovery.poll, c.recovery.pollOutcome = nil, ""
 	if c.role == raft.StateLeader {

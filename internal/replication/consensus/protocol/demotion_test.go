@@ -180,6 +180,7 @@ func runDemotionSchedule(s *simulation) (demotedStepCount int64) {
 	s.retention = RetentionPolicy{LimitBytes: 800 << s.random.IntN(4), MinimumBytes: 1 << 30, EmptyMemberReplayBytes: 1000 << s.random.IntN(6)}
 	s.demotionTicks = electionTicks/2 + s.random.Int64N(electionTicks)
 	s.startWithLeader(s.machines[0])
+	s.drawDistances()
 	s.faultPercent = []int{0, 0, 1, 3}[s.random.IntN(4)]
 	for range 25 {
 		if f.injectFault(); s.isChosen(25) {

@@ -17,7 +17,7 @@ func TestExhaustedLeaderLeavesDespiteRecentTransfers(t *testing.T) {
 			}
 			_, err := leader.getCore().TransferLeadership(m[2].id)
 			s.check(err == nil, "the transfer is refused: %v", err)
-			s.waitUntil("the nearly full voter leads", m[2].isLeader)
+			s.waitUntil("only the nearly full voter leads", func() bool { return m[2].isLeader() && !hasHealthyLeader() })
 		}
 		for range 5 {
 			moveLeaderToLowDisk()

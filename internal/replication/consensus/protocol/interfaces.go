@@ -5,6 +5,7 @@ import (
 
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
+	"levee.example/levee/internal/replication/consensus/pacing"
 	"levee.example/levee/internal/replication/consensus/witness"
 	"levee.example/levee/internal/storage/raftlog"
 )
@@ -92,6 +93,8 @@ type Witness interface {
 
 // Host performs the Core's I/O. Its methods must not block or call the Core.
 type Host interface {
+	// The timer of the Clock leads to Core.HandleTimer.
+	pacing.Clock
 	// Send transmits message at most once. Messages may be lost or reordered.
 	Send(to NodeID, message Message)
 	// StartAppend leads to Disk.Append and then Core.FinishAppend. At most one is outstanding.
@@ -105,9 +108,6 @@ type Host interface {
 	StartSnapshot(to NodeID, term uint64)
 	// CancelSnapshot makes a running transfer call Core.FinishSnapshot soon. It may be repeated until then.
 	CancelSnapshot(to NodeID)
-	// StartEntryDelay follows each entry of requests that the leader appends. If it returns true, the
-	// next partly filled entry waits for Core.FinishEntryDelay.
-	StartEntryDelay() bool
 	// StartGrowthRecord durably marks the cluster record as unreliable, and then calls Core.FinishGrowthRecord. At most one is outstanding.
 	// If keepsMarker is true, the marker stays until the record has another voter, or until the next call.
 	StartGrowthRecord(keepsMarker bool)

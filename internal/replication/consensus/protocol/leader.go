@@ -35,9 +35,6 @@ type leaderState struct {
 	unappliedBytes int
 	// isProposingBlocked is true from a refused proposal until the next apply or tick.
 	isProposingBlocked bool
-	lastProposedAt     int64
-	// isEntryDelayed is true from Host.StartEntryDelay until FinishEntryDelay.
-	isEntryDelayed bool
 
 	reads        leaderReadState
 	relaySources relaySources
@@ -110,7 +107,7 @@ func (l *leaderState) getFollower(id NodeID) *followerState {
 
 func (c *Core) becomeLeader() {
 	c.leading = &leaderState{
-		firstIndex: c.lastEntry.Index, changeIndex: c.lastEntry.Index, inheritedCommit: c.commit, electedAt: c.now, lastProposedAt: c.now,
+		firstIndex: c.lastEntry.Index, changeIndex: c.lastEntry.Index, inheritedCommit: c.commit, electedAt: c.now,
 		followers: map[NodeID]*followerState{}, lastSequences: map[uint64]uint64{}, credits: capacity.NewLedger(c.id, c.now, c.ElectionTicks),
 		selector: leadership.NewSelector(c.health.monitor, c.election.operatorTerm == c.term),
 	}

@@ -46,6 +46,14 @@ const (
 // kindChargedForward is a forward with a Charge.
 const kindChargedForward messageKind = 30
 
+// These kinds are sent from Format6.
+const (
+	kindReadRequestWithGrant messageKind = iota + 31
+	kindReadGrant
+	kindTermRequest
+	kindTermResponse
+)
+
 // raftMessage carries a message of the Raft library.
 type raftMessage struct {
 	*raftpb.Message
@@ -71,9 +79,27 @@ type forwardRefusal struct {
 }
 
 // readRequest asks the leader for a read index. ID is unique across process starts.
-type readRequest struct{ ID uint64 }
+type readRequest struct {
+	ID uint64
+	// NeedsGrant asks for a readGrant at once, beside the readResponse.
+	NeedsGrant bool
+}
 
 type readResponse struct{ ID, Index uint64 }
+
+// readGrant says that Index is a read index if NeededCount of Voters answer a termRequest with Term. Voters omits the leader.
+type readGrant struct {
+	ID, Term, Index, NeededCount uint64
+	Voters                       []voterProcess
+}
+
+// termRequest has the ID of a readRequest. Only a Verified process answers it.
+type termRequest struct{ ID uint64 }
+
+type termResponse struct {
+	ID, Term uint64
+	Epoch    raftlog.EntryID
+}
 
 // followerStatus is sent to the leader once per heartbeat interval.
 type followerStatus struct {
@@ -203,8 +229,17 @@ func (m forward) getKind() messageKind {
 	return kindForward
 }
 
+func (m readRequest) getKind() messageKind {
+	if m.NeedsGrant {
+		return kindReadRequestWithGrant
+	}
+	return kindReadRequest
+}
+
 func (forwardRefusal) getKind() messageKind   { return kindForwardRefusal }
-func (readRequest) getKind() messageKind      { return kindReadRequest }
+func (readGrant) getKind() messageKind        { return kindReadGrant }
+func (termRequest) getKind() messageKind      { return kindTermRequest }
+func (termResponse) getKind() messageKind     { return kindTermResponse }
 func (readResponse) getKind() messageKind     { return kindReadResponse }
 func (followerStatus) getKind() messageKind   { return kindFollowerStatus }
 func (retentionNotice) getKind() messageKind  { return kindRetentionNotice }

@@ -42,6 +42,7 @@ func runRandomSchedule(s *simulation) {
 	}
 	s.retention = RetentionPolicy{LimitBytes: 800 << s.random.IntN(4), MinimumBytes: 1 << 30, EmptyMemberReplayBytes: 1000 << s.random.IntN(6)}
 	s.faultPercent = []int{0, 1, 3, 8}[s.random.IntN(4)]
+	s.drawDistances()
 	s.startAll()
 	for range 60 {
 		f.injectFault()
@@ -51,6 +52,13 @@ func runRandomSchedule(s *simulation) {
 		}
 	}
 	s.healAndVerify()
+}
+
+// drawDistances gives half of the schedules long links, on which rounds overlap and followers confirm their own reads.
+func (s *simulation) drawDistances() {
+	if s.isChosen(50) {
+		applyToAll(func(m *machine) { m.distance = s.random.Int64N(2 * longDistance) }, s.machines...)
+	}
 }
 
 func (s *simulation) startAll() {
@@ -86,6 +94,9 @@ func (f *faultInjector) issueRequests() {
 			}
 		}
 		f.pickMachine().startRead()
+		if m.distance > 0 {
+			f.runFor(f.random.Int64N(longRoundTrip / 2))
+		}
 	}
 }
 
@@ -249,7 +260,7 @@ func TestRandomSchedules(t *testing.T) {
 			total = statistics{
 				total.writes + added.writes, total.reads + added.reads, total.snapshots + added.snapshots, total.readAheads + added.readAheads,
 				total.crashes + added.crashes, total.diskFaults + added.diskFaults, total.changes + added.changes, total.elections + added.elections,
-				total.relays + added.relays,
+				total.relays + added.relays, total.grants + added.grants,
 			}
 			return nil
 		})
@@ -257,7 +268,7 @@ func TestRandomSchedules(t *testing.T) {
 	require.NoError(t, group.Wait())
 	t.Logf("%d schedules: %+v", *scheduleCount, total)
 	if *scheduleCount >= 40 {
-		require.Positive(t, min(total.writes, total.reads, total.snapshots, total.readAheads, total.crashes, total.diskFaults, total.changes, total.relays))
+		require.Positive(t, min(total.writes, total.reads, total.snapshots, total.readAheads, total.crashes, total.diskFaults, total.changes, total.relays, total.grants))
 	}
 }
 

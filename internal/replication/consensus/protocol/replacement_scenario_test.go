@@ -16,7 +16,7 @@ import (
 func (s *simulation) replaceMachine(original *machine) *machine {
 	replacement := &machine{
 		id: original.id, name: original.name, peerURLs: original.peerURLs, initial: original.initial,
-		joinsExisting: original.joinsExisting, pinnedPeers: map[NodeID]*machine{},
+		joinsExisting: original.joinsExisting, distance: original.distance, pinnedPeers: map[NodeID]*machine{},
 	}
 	replacement.simulation, original.isReplaced = s, true
 	replacement.replaceDirectory(original.copyDirectory())
@@ -186,6 +186,7 @@ func runReplacementSchedule(s *simulation) {
 	s.retention = RetentionPolicy{LimitBytes: 800 << s.random.IntN(4), MinimumBytes: 1 << 30, EmptyMemberReplayBytes: 1000 << s.random.IntN(6)}
 	s.healAndVerify()
 	s.check(s.cluster.GetFormat() >= version.Format3, "the cluster has format %d", s.cluster.GetFormat())
+	s.drawDistances()
 	s.faultPercent = []int{0, 1, 3, 8}[s.random.IntN(4)]
 	for range 60 {
 		id := s.initial.Members[s.random.IntN((len(s.initial.Members)-1)/2)].ID

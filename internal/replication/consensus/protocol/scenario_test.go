@@ -80,6 +80,11 @@ func listScenarios() []scenario {
 		{"forwarded batch arrives in a later term", 3, ruleForwardTerm, deliverForwardLate},
 		{"second process of a member connects between a batch and its repetition", 3, ruleNone, repeatBatchAfterSecondProcess},
 		{"batch is lost with the connections to the leader", 3, ruleNone, loseBatchInReconnection},
+		{"batch is overtaken by the next one", 3, ruleBatchOrder, overtakeBatch},
+		{"answers for an earlier read arrive late", 5, ruleReadOrder, answerEarlierRead},
+		{"follower of a deposed leader confirms a read", 5, ruleReadTerm, readThroughDeposedLeader},
+		{"replaced process confirms a read", 5, ruleReadProcess, readThroughReplacedProcess},
+		{"demoted voter confirms a read", 3, ruleReadDemotedVoter, readThroughDemotedVoter},
 		{"election with slow disks", 3, ruleNone, electWithSlowDisks((*machine).kill)},
 		{"unanimous election with slow disks", 3, ruleNone, electWithSlowDisks((*machine).cutPower)},
 		{"sole voter is read after a restart", 1, ruleReadAfterFirstEntry, readFromRestartedSoleVoter},
@@ -139,7 +144,7 @@ func TestScenarios(t *testing.T) {
 }
 
 func TestEachOmittedRuleIsCaught(t *testing.T) {
-	for rule := ruleNone + 1; rule <= ruleSupersededEntries; rule++ {
+	for rule := ruleNone + 1; rule < ruleCount; rule++ {
 		index := slices.IndexFunc(listScenarios(), func(sc scenario) bool { return sc.neededRule == rule })
 		require.GreaterOrEqual(t, index, 0, "no scenario needs rule %d", rule)
 		sc := listScenarios()[index]

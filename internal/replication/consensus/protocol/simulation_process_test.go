@@ -3,7 +3,9 @@ package protocol
 import (
 	"errors"
 	"slices"
+	"time"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/capacity"
 )
 
@@ -15,6 +17,7 @@ type process struct {
 	core         *Core
 	disk         *Disk
 	lastTickTime int64
+	expiryTime   time.Time
 	// confirmed holds the incarnations that a handshake has confirmed.
 	confirmed map[NodeID]uint64
 	reads     []*clientRead
@@ -166,8 +169,8 @@ func (p *process) tick() {
 		for _, member := range p.core.known.Members {
 			if peer := m.resolvePeer(member.ID); peer.id != m.id && peer.resolvePeer(m.id) == m && peer.getCore() != nil && s.isReachable(m, peer) {
 				p.connect(peer.process)
-				roundTrip := 2 * (m.linkDelay + peer.linkDelay)
-				p.schedule(roundTrip, func() { p.core.HandleRoundTrip(peer.id) })
+				roundTrip := 2 * getLinkDelay(m, peer)
+				p.schedule(roundTrip, func() { p.core.HandleRoundTrip(peer.id, time.Duration(roundTrip)*timeUnit) })
 			}
 		}
 	}
@@ -229,9 +232,14 @@ func (p *process) Send(to NodeID, message Message) {
 	if chosenRoute == routeDrop || s.isChosen(s.faultPercent) {
 		return
 	}
-	if _, isRelayed := message.(relayedAppend); isRelayed {
+	switch message.(type) {
+	case relayedAppend:
 		s.statistics.relays++
+	case readGrant:
+		s.statistics.grants++
 	}
+	isSupported := message.getKind() < kindReadRequestWithGrant || target.process == nil || target.process.config.MaxFormat >= version.Format6
+	s.check(isSupported, "%s does not support a message of kind %d", target.name, message.getKind())
 	var encoded []byte
 	for _, piece := range s.encoder.Encode(message) {
 		encoded = append(encoded, piece.Data...)
@@ -248,11 +256,13 @@ func (p *process) Send(to NodeID, message Message) {
 		s.held = append(s.held, deliver)
 		return
 	}
-	s.schedule(p.machine.linkDelay+target.linkDelay+s.drawDelay(), deliver)
+	s.schedule(getLinkDelay(p.machine, target)+s.drawDelay(), deliver)
 	if s.isChosen(s.faultPercent) {
 		s.schedule(s.drawDelay(), deliver)
 	}
 }
+
+func getLinkDelay(a, b *machine) int64 { return a.linkDelay + a.distance + b.linkDelay + b.distance }
 
 // releaseHeld delivers the held messages in their order.
 func (s *simulation) releaseHeld() {
@@ -281,12 +291,17 @@ func (p *process) StartApply(throughIndex uint64) {
 	})
 }
 
-func (p *process) StartEntryDelay() bool {
-	isDelayed := p.simulation.isChosen(p.simulation.faultPercent)
-	if isDelayed {
-		p.schedule(p.simulation.drawDelay(), p.core.FinishEntryDelay)
-	}
-	return isDelayed
+func (p *process) GetTime() time.Time {
+	return time.Unix(0, 0).Add(time.Duration(p.simulation.now) * timeUnit)
+}
+
+func (p *process) SetTimer(expiryTime time.Time) {
+	p.expiryTime = expiryTime
+	p.schedule(int64(expiryTime.Sub(p.GetTime())/timeUnit)+1, func() {
+		if p.expiryTime.Equal(expiryTime) {
+			p.core.HandleTimer()
+		}
+	})
 }
 
 func (p *process) StartReadAhead(work ReadAheadWork) {

@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"time"
 
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
@@ -18,6 +19,7 @@ import (
 
 // Simulated time is counted in hundredths of a tick.
 const (
+	timeUnit        = 250 * time.Microsecond
 	tickTime        = 100
 	electionTicks   = 5 * TicksPerHeartbeat
 	electionTime    = electionTicks * tickTime
@@ -85,7 +87,9 @@ type simulation struct {
 	keepsConnections bool
 	// faultPercent is the probability of each of loss, duplication and a long delay.
 	faultPercent int
-	encoder      Encoder
+	// maxShortDelay limits every other delay of a message or of a disk.
+	maxShortDelay int64
+	encoder       Encoder
 
 	// history holds the hash of the state after each entry, as first applied by any member.
 	history      []uint64
@@ -99,7 +103,11 @@ type simulation struct {
 	statistics    statistics
 }
 
-type statistics struct{ writes, reads, snapshots, readAheads, crashes, diskFaults, changes, elections, relays int }
+type statistics struct {
+	writes, reads, snapshots, readAheads, crashes, diskFaults, changes, elections, relays int
+	// grants counts the readGrant messages.
+	grants int
+}
 
 // violation is the panic value of a failed check.
 type violation string
@@ -119,7 +127,7 @@ func simulate(seed uint64, founderCount int, omittedRule safetyRule, scenario fu
 			BatchBytes: 400, UnsentBytes: 8000, InFlightBytes: 1000, LeaderQueueBytes: 600,
 			UnappliedBytes: 2000, UnwrittenBytes: 20000, WindowBytes: 1600, ApplyBytes: 600,
 		},
-		retention: NewUnlimitedRetentionPolicy(), electionTicks: electionTicks,
+		retention: NewUnlimitedRetentionPolicy(), electionTicks: electionTicks, maxShortDelay: tickTime / 5,
 	}
 	defer func() {
 		if value := recover(); value != nil {
@@ -192,7 +200,7 @@ func (s *simulation) drawDelay() int64 {
 	if s.isChosen(s.faultPercent) {
 		return s.random.Int64N(2 * electionTime)
 	}
-	return 1 + s.random.Int64N(tickTime/5)
+	return 1 + s.random.Int64N(s.maxShortDelay)
 }
 
 // runUntil returns false if condition is still false after duration.
@@ -263,6 +271,8 @@ type machine struct {
 	syncTime int64
 	// applyTime is added to each apply step. linkDelay is added to each message from or to the machine.
 	applyTime, linkDelay int64
+	// distance is like linkDelay, but is no fault, and so never ends.
+	distance int64
 	// hasLostData is true from a rollback or a wipe until the member is Verified.
 	hasLostData, isRemoved bool
 	bootstrapReason        string

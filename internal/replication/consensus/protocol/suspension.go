@@ -118,7 +118,7 @@ func (c *Core) failSuspendedRequests() {
 	c.failUnsent(err, func(*Proposal) bool { return true })
 	c.failReads(err)
 	if leading := c.leading; leading != nil {
-		leading.queue, leading.queueBytes, leading.reads.waiting, leading.reads.inRound = nil, 0, nil, nil
+		leading.queue, leading.queueBytes, leading.reads.waiting, leading.reads.inRounds = nil, 0, nil, nil
 		leading.credits.DropQueuedBatches()
 	}
 }
