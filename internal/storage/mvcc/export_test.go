@@ -145,3 +145,9 @@ func CopyDueValues(t *testing.T, s *Store) (backlogBytes int64) {
 	require.NoError(t, e.copyValues(t.Context(), false))
 	return e.getCopyBacklogBytes()
 }
+
+// ShrinkLatestTable returns options whose table of latest states has one bucket.
+func ShrinkLatestTable(options Options) Options {
+	options.latestTableBytes = 1
+	return options
+}

@@ -298,8 +298,9 @@ func (d *testDisk) GetWorkingSpaceBytes() int64 {
 func getTuningOptions() map[string]mvcctest.Options {
 	return map[string]mvcctest.Options{
 		"tiny": {
-			Store: mvcc.DeferSmallDeletions(mvcc.Options{IndexBytes: 1 << 20, ValueStoreBytes: 64 << 10, CopyDelay: time.Millisecond, Disk: &testDisk{maxStepBytes: 32 << 10}}),
-			Log:   raftlog.Options{SegmentSizeBytes: 16 << 10, CacheSizeBytes: 4 << 10},
+			Store: mvcc.ShrinkLatestTable(mvcc.DeferSmallDeletions(
+				mvcc.Options{IndexBytes: 1 << 20, ValueStoreBytes: 64 << 10, CopyDelay: time.Millisecond, Disk: &testDisk{maxStepBytes: 32 << 10}})),
+			Log: raftlog.Options{SegmentSizeBytes: 16 << 10, CacheSizeBytes: 4 << 10},
 		},
 		"small": {
 			Store: mvcc.DeferSmallDeletions(mvcc.Options{IndexBytes: 4 << 20, ValueStoreBytes: 1 << 20, CopyDelay: 30 * time.Millisecond, Disk: &testDisk{maxStepBytes: 128 << 10}}),

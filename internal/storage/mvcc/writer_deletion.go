@@ -62,16 +62,11 @@ func (w *Writer) DeleteRange(r KeyRange) (DeletedCount, error) {
 		}
 		return DeletedCount{KeyCount: 1}, w.deleteVersion(r.Start, latest)
 	}
-	// The keys bypass the cache, which they would only evict, so their rows must reach the index.
+	// The keys are not added to the latestTable, where they would only evict others.
 	var latest keyState
 	var deletion immediateDeletion
 	earlierSparseRange := w.engine.sparseRange.Load()
 	keyCount, err := w.walkRange(r, func(version *Version) bool {
-		if deletion.keyCount < w.latest.getMaxRemovalCount() {
-			w.latest.removeState(version.Key)
-		} else if deletion.keyCount == w.latest.getMaxRemovalCount() {
-			w.latest.removeAllStates()
-		}
 		latest = keyState{version: *version, isLive: true}
 		return w.deleteNextKey(&deletion, version.Key, &latest)
 	})
@@ -141,8 +136,9 @@ func (w *Writer) deferRemainingKeys(deletion immediateDeletion, end []byte, leas
 	w.nextSubRevision = math.MaxUint32
 	e.deletions.addDeletion(d)
 	w.closeFinder()
-	w.latest.removeAllStates()
-	e.readCache.recordChangeOfAllKeys(start.Revision)
+	// No read point lies between the last immediate event and those of d.
+	e.latest.removeAllStates(w.state.lastEvent)
+	w.selected.isValid = false
 	for pending := e.deletions.getPending(); w.err == nil && e.limits.isBacklogTooLarge(pending); pending = e.deletions.getPending() {
 		_ = w.expandDeletion(pending[0])
 	}

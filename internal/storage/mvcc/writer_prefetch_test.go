@@ -47,3 +47,13 @@ func TestPrefetchDoesNotHideLaterWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestWriteThatExceedsTheLatestTableSeesItsOwnChanges(t *testing.T) {
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.ShrinkLatestTable(mvcc.Options{})})
+	var transactions [][]mvcctest.Operation
+	for index := range 1000 {
+		transactions = append(transactions, []mvcctest.Operation{mvcctest.NewPut(fmt.Append(nil, index%100), fmt.Append(nil, index))})
+	}
+	f.ApplyBatch(transactions...)
+	requireEqualToModel(t, f.Store, f.Model)
+}

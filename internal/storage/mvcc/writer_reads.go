@@ -1,27 +1,52 @@
 package mvcc
 
-// getLatest returns the cached state of key, which the caller may modify until it next calls
-// getLatest or StartPrefetch.
-func (w *Writer) getLatest(key []byte) (*keyState, error) {
-	if err := w.reserveCacheEntries(1); err != nil {
-		return nil, err
-	}
-	if cached := w.latest.findState(key); cached != nil {
-		return cached, nil
-	}
-	state, err := w.findKey(key, w.GetSequence())
-	if err != nil {
-		return nil, err
-	}
-	return w.latest.addState(key, state), nil
+import "bytes"
+
+// selectedKey is the key that the Writer has used last. A transaction usually compares and writes the same one.
+type selectedKey struct {
+	// key is meaningless unless isValid.
+	key     []byte
+	hash    keyHash
+	state   keyState
+	isValid bool
 }
 
-// reserveCacheEntries evicts a step of entries unless count are free. count is at most a step.
-func (w *Writer) reserveCacheEntries(count int) error {
-	if w.err == nil && w.latest.getFreeCount() < count && w.flushBatch() == nil {
-		w.latest.evictOldest(w.latest.entryCount - w.latest.getStepCount())
+// selectKey reports whether key was selected already. Otherwise the caller must set the state.
+func (w *Writer) selectKey(key []byte) (wasSelected bool) {
+	s := &w.selected
+	if s.isValid && bytes.Equal(s.key, key) {
+		return true
 	}
-	return w.err
+	s.key, s.hash, s.isValid = append(s.key[:0], key...), w.engine.latest.hashKey(key), true
+	return false
+}
+
+// getLatest returns the state of key, which is valid until the next call or event.
+func (w *Writer) getLatest(key []byte) (_ *keyState, err error) {
+	s := &w.selected
+	if w.err != nil || w.selectKey(key) || w.findCachedState(s.hash, &s.state) {
+		return &s.state, w.err
+	}
+	if s.state, err = w.findKey(key, w.GetSequence()); err == nil {
+		w.engine.latest.addState(s.hash, &s.state, w.indexedThrough, false)
+	}
+	return &s.state, err
+}
+
+// setLatest records the event that results in state.
+func (w *Writer) setLatest(key []byte, state keyState) {
+	w.selectKey(key)
+	w.selected.state, w.selected.state.version.Key = state, nil
+	w.engine.latest.recordEvent(w.selected.hash, &w.selected.state)
+}
+
+// findCachedState fills state, unless that is nil. If the key is absent, it makes the index contain the key's rows, or sets w.err.
+func (w *Writer) findCachedState(hash keyHash, state *keyState) (isFound bool) {
+	isFound, droppedThrough := w.engine.latest.findState(hash, state)
+	if droppedThrough.Compare(w.indexedThrough) > 0 {
+		_ = w.flushBatch()
+	}
+	return isFound
 }
 
 // findKey looks key up in the index, without the pending batch.

@@ -14,10 +14,7 @@ import (
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
 )
 
-// smallestIndexBytes gives the read cache fewer slots than the tests have keys.
-const smallestIndexBytes = 1 << 20
-
-// drawKey favors a few keys, and makes some too long for the cache.
+// drawKey favors a few keys, and varies their length.
 func drawKey(random *rand.Rand) []byte {
 	keyIndex := random.IntN(1 + random.IntN(1+random.IntN(200)))
 	return fmt.Appendf(nil, "%d%s", keyIndex, strings.Repeat("-", keyIndex%5*50))
@@ -54,7 +51,7 @@ func compareRandomRead(store *mvcc.Store, random *rand.Rand) error {
 }
 
 func TestCachedReadsEqualTheIndexAcrossRestarts(t *testing.T) {
-	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: smallestIndexBytes}})
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.ShrinkLatestTable(mvcc.Options{IndexBytes: 1 << 20})})
 	random := rand.New(rand.NewPCG(1, 1))
 	for step := range 600 {
 		applyRandomWrite(f, random)
@@ -68,7 +65,7 @@ func TestCachedReadsEqualTheIndexAcrossRestarts(t *testing.T) {
 }
 
 func TestCachedReadsEqualTheIndexDuringWrites(t *testing.T) {
-	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{IndexBytes: smallestIndexBytes}})
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.ShrinkLatestTable(mvcc.Options{IndexBytes: 1 << 20})})
 	var isDone atomic.Bool
 	var readers errgroup.Group
 	for seed := range uint64(3) {
