@@ -108,25 +108,6 @@ func newMigrateAbortCommand() *cobra.Command {
 	return command
 }
 
-func newMigratePromoteCommand() *cobra.Command {
-	var discardsReload bool
-	promote := func(ctx context.Context, cluster follow.Cluster, output io.Writer) (mvcc.Revision, error) {
-		if discardsReload {
-			return follow.DiscardReload(ctx, cluster, output)
-		}
-		return follow.ForcePromotion(ctx, cluster, output)
-	}
-	command := addSingleClusterAction(&cobra.Command{
-		Use:   "promote",
-		Short: "Make a following cluster serve after its source is lost",
-		Long: "Make a following cluster serve after its source is lost. Writes that it has not copied are lost.\n\n" +
-			"The source is not fenced, so keep it from starting again. If it runs, use `levee migrate cutover`.",
-		Example: "  levee migrate promote --endpoints levee-1:2379,levee-2:2379",
-	}, promote, "The cluster serves, with the source's data up to revision %d. It skips the revisions that the source may have used after that.\n")
-	command.Flags().BoolVar(&discardsReload, "discard-reload", false, "Return to the keys from before an unfinished reload, whose --work-dir is lost")
-	return command
-}
-
 func newMigrateFenceCommand() *cobra.Command {
 	return addSingleClusterAction(&cobra.Command{
 		Use:   "fence",

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
+	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/member/config"
 	"levee.example/levee/internal/storage/mvcc"
@@ -34,7 +36,7 @@ func addMigrationFlags(command *cobra.Command) *migrationFlags {
 	flags.StringVar(&m.sourceFiles.CertFile, "source-cert", "", "As --cert, for the source")
 	flags.StringVar(&m.sourceFiles.KeyFile, "source-key", "", "As --key, for the source")
 	flags.StringVar(&m.sourceUser, "source-user", "", "NAME:PASSWORD of a user with the root role; also the default of --user (default: $LEVEE_SOURCE_USER, or --user)")
-	flags.StringVar(&m.workDirectory, "work-dir", ".", "Directory for the source's snapshot, and for the changes that arrive while it is loaded")
+	flags.StringVar(&m.workDirectory, "work-dir", "", "Durable directory for the source's snapshot, and for the changes that arrive while it is loaded (default $XDG_STATE_HOME/levee/migrate or ~/.local/state/levee/migrate)")
 	flags.Int64Var(&m.assumedRevision, "assume-source-had-revision", 0, "Reload a target at this revision although etcd has compacted it and cannot prove that it has not gone back. The refusal names the value")
 	return m
 }
@@ -70,11 +72,24 @@ func (m *migrationFlags) resolveSource() (source follow.Cluster, err error) {
 	return source, nil
 }
 
+// resolveWorkDirectory has a default that does not depend on the current directory, because a later command needs the snapshot of an interrupted reload.
+func (m *migrationFlags) resolveWorkDirectory() (string, error) {
+	if m.workDirectory != "" {
+		return m.workDirectory, nil
+	}
+	stateDirectory, err := consensus.GetDefaultStateDirectory()
+	if err != nil {
+		return "", fmt.Errorf("--work-dir is required, because the home directory is unknown: %w", err)
+	}
+	return filepath.Join(stateDirectory, "migrate"), nil
+}
+
 // runMigration calls run within the memory budget.
 func runMigration[Result any](command *cobra.Command, flags *migrationFlags, run func(follow.Options) (Result, error)) (result Result, _ error) {
 	source, sourceErr := flags.resolveSource()
 	target, targetErr := flags.target.resolveCluster()
-	if err := errors.Join(sourceErr, targetErr); err != nil {
+	workDirectory, directoryErr := flags.resolveWorkDirectory()
+	if err := errors.Join(sourceErr, targetErr, directoryErr); err != nil {
 		return result, err
 	}
 	// The target gets the source's users.
@@ -85,7 +100,7 @@ func runMigration[Result any](command *cobra.Command, flags *migrationFlags, run
 	}
 	return runWithinBudget(command.Context(), *flags.memoryBudget, func(plan *budget.Plan) (Result, error) {
 		return run(follow.Options{
-			Source: source, Target: target, WorkDirectory: flags.workDirectory, Plan: plan, Output: command.ErrOrStderr(), AssumedRevision: mvcc.Revision(flags.assumedRevision),
+			Source: source, Target: target, WorkDirectory: workDirectory, Plan: plan, Output: command.ErrOrStderr(), AssumedRevision: mvcc.Revision(flags.assumedRevision),
 		})
 	})
 }

@@ -109,14 +109,14 @@ func TestReloadIsDiscardedOnlyIfTheEarlierKeysFitTheDisk(t *testing.T) {
 	require.NoError(t, err)
 
 	target.extendFiller(member, target.getFreeBytes(member)-keyCount*valueSizeBytes)
-	_, err = follow.DiscardReload(target.newContext(), options.Target, t.Output())
+	_, err = follow.DiscardReload(target.newContext(), options.Target, t.Output(), nil)
 	require.ErrorContains(t, err, "it has changed no key")
 	status, err = sendRequest(changes.Request{})
 	require.NoError(t, err)
 	require.Equal(t, loading.Revision, status.Revision)
 
 	target.deleteFiller(member)
-	_, err = follow.DiscardReload(target.newContext(), options.Target, t.Output())
+	_, err = follow.DiscardReload(target.newContext(), options.Target, t.Output(), nil)
 	require.NoError(t, err)
 	response, err := target.openClient(member).Get(target.newContext(), "/key/", clientv3.WithPrefix(), clientv3.WithCountOnly())
 	require.NoError(t, err)

@@ -13,7 +13,8 @@ import (
 	"levee.example/levee/internal/base/diskio"
 )
 
-func getDefaultStateDirectory() (string, error) {
+// GetDefaultStateDirectory returns the durable directory of the current user. It may not exist yet.
+func GetDefaultStateDirectory() (string, error) {
 	if stateHome := os.Getenv("XDG_STATE_HOME"); stateHome != "" {
 		return filepath.Join(stateHome, "levee"), nil
 	}
@@ -32,7 +33,7 @@ func getDefaultStateDirectory() (string, error) {
 // createStateDirectory returns directory, or the default if it is empty, once that is writable.
 func createStateDirectory(directory string) (_ string, err error) {
 	if directory == "" {
-		if directory, err = getDefaultStateDirectory(); err != nil {
+		if directory, err = GetDefaultStateDirectory(); err != nil {
 			return "", err
 		}
 	}

@@ -142,7 +142,7 @@ func TestArchiveOfAStandbyIsOnlyAsCompleteAsTheStandby(t *testing.T) {
 	unobservedPath := t.TempDir()
 	require.NoError(t, os.CopyFS(unobservedPath, os.DirFS(f.path)))
 	stopRecording = f.startRecordingWithoutWaiting()
-	_, err = follow.ForcePromotion(t.Context(), f.options.Cluster, t.Output())
+	_, err = follow.ForcePromotion(t.Context(), f.options.Cluster, t.Output(), nil)
 	require.NoError(t, err)
 	for range 2 {
 		f.waitUntilArchived()

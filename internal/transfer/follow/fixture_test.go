@@ -70,7 +70,7 @@ func (p *clusterPair) readTargetStatus() changes.Status {
 
 func (p *clusterPair) promoteTarget() (output string) {
 	var builder strings.Builder
-	_, err := follow.ForcePromotion(p.t.Context(), p.options.Target, &builder)
+	_, err := follow.ForcePromotion(p.t.Context(), p.options.Target, &builder, nil)
 	require.NoError(p.t, err)
 	return builder.String()
 }

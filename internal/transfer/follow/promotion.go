@@ -10,22 +10,37 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/changes"
 )
 
-// formerSourceTimeout limits the calls to the source of a promoted target, which is usually stopped.
-const formerSourceTimeout = 3 * time.Second
+const (
+	// formerSourceTimeout limits the calls to the source of a promoted target, which is usually stopped.
+	formerSourceTimeout = 3 * time.Second
+	// maxRenewalDurationWithoutSource exceeds the time for which renewUntilReplaced continues after the source's last answer.
+	maxRenewalDurationWithoutSource = sessionTimeout + 2*renewalInterval
+)
+
+// ErrSourceAnswers reports a forced promotion of a cluster whose source still answers a running Follow or CutOver.
+var ErrSourceAnswers = errors.New("nothing was changed, because the source still answers `levee migrate`, so both clusters would accept writes: " +
+	"use `levee migrate cutover`, or stop the source first")
 
 // ForcePromotion makes a following cluster serve without its source. It returns the last revision that was copied,
-// and tells output whether the source can have later ones.
-func ForcePromotion(ctx context.Context, cluster Cluster, output io.Writer) (lastRevision mvcc.Revision, _ error) {
+// and tells output whether the source can have later ones. confirm, which may be nil, can refuse the promotion beside a source that no cutover has fenced.
+func ForcePromotion(ctx context.Context, cluster Cluster, output io.Writer, confirm func() error) (lastRevision mvcc.Revision, _ error) {
 	target, err := openConnection(targetRole, cluster, &reporter{output: output})
 	if err != nil {
 		return 0, err
 	}
 	defer target.close()
 	previous, err := target.identifyTarget(ctx)
+	if err == nil && previous.Phase == changes.Streaming && confirm != nil {
+		err = confirm()
+	}
+	if err == nil && previous.Phase == changes.Streaming {
+		previous, err = target.waitForSourceSilence(ctx)
+	}
 	ctx, cancel := context.WithTimeoutCause(ctx, connectTimeout, errConnectTimeout)
 	defer cancel()
 	if err == nil && previous.Phase == changes.Promoted {
@@ -60,6 +75,26 @@ func ForcePromotion(ctx context.Context, cluster Cluster, output io.Writer) (las
 		}
 	}
 	return getSourceRevision(status), nil
+}
+
+// waitForSourceSilence returns the status once the renewals of the session have ended, or the phase is not changes.Streaming.
+// It returns ErrSourceAnswers if they continue for maxRenewalDurationWithoutSource. It compares no clocks of different machines.
+func (c *connection) waitForSourceSilence(ctx context.Context) (changes.Status, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, maxRenewalDurationWithoutSource+connectTimeout, errConnectTimeout)
+	defer cancel()
+	status, err := c.readStatus(ctx)
+	for startTime := time.Now(); err == nil && status.Phase == changes.Streaming; {
+		previous, isSourceRequired := status, time.Since(startTime) > maxRenewalDurationWithoutSource
+		if err = wait.SleepFor(ctx, 2*renewalInterval); err == nil {
+			status, err = c.readStatus(ctx)
+		}
+		if err != nil || status.Session == previous.Session && status.RenewalCount == previous.RenewalCount {
+			break
+		} else if isSourceRequired && status.Phase == changes.Streaming {
+			return status, ErrSourceAnswers
+		}
+	}
+	return status, err
 }
 
 // checkNoStandbyListed requires that the first of the endpoints to answer was promoted earlier. That can be the source of the cluster to promote.

@@ -38,7 +38,7 @@ func TestKeptSnapshotFinishesAReloadAfterForceNewCluster(t *testing.T) {
 	require.NotNil(t, paths, output.String())
 	require.NoError(t, os.Rename(paths[1], paths[2]))
 	p.followUntil("can be promoted")
-	revision, err := follow.ForcePromotion(t.Context(), p.options.Target, t.Output())
+	revision, err := follow.ForcePromotion(t.Context(), p.options.Target, t.Output(), nil)
 	require.NoError(t, err)
 	require.EqualValues(t, last, revision)
 }

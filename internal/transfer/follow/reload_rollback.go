@@ -19,7 +19,7 @@ import (
 )
 
 // DiscardReload is ForcePromotion that first returns a cluster in an unfinished reload to the keys that it had before.
-func DiscardReload(ctx context.Context, cluster Cluster, output io.Writer) (lastRevision mvcc.Revision, err error) {
+func DiscardReload(ctx context.Context, cluster Cluster, output io.Writer, confirm func() error) (lastRevision mvcc.Revision, err error) {
 	m := &migration{reporter: &reporter{output: output}, ownerID: rand.Uint64()}
 	if m.target, err = openConnection(targetRole, cluster, m.reporter); err != nil {
 		return 0, err
@@ -29,7 +29,11 @@ func DiscardReload(ctx context.Context, cluster Cluster, output io.Writer) (last
 	if err != nil {
 		return 0, err
 	} else if status.ReloadBaseRevision == 0 {
-		return ForcePromotion(ctx, cluster, output)
+		return ForcePromotion(ctx, cluster, output, confirm)
+	} else if confirm != nil {
+		if err := confirm(); err != nil {
+			return 0, err
+		}
 	}
 	baseRevision := status.ReloadBaseRevision
 	if _, err := m.target.readRange(ctx, &pb.RangeRequest{Key: lowestKey, CountOnly: true, Revision: int64(baseRevision)}); errors.Is(err, rpctypes.ErrGRPCCompacted) {

@@ -71,7 +71,7 @@ func TestInterruptedReloadFinishesWithoutTheSource(t *testing.T) {
 	p.followUntil("loading the snapshot")
 	p.beginTargetSnapshot()
 	p.source.Stop()
-	require.ErrorContains(t, getError(follow.ForcePromotion(t.Context(), p.options.Target, t.Output())), "same --work-dir")
+	require.ErrorContains(t, getError(follow.ForcePromotion(t.Context(), p.options.Target, t.Output(), nil)), "same --work-dir")
 
 	p.followUntil("can be promoted")
 	p.promoteTarget()
@@ -312,12 +312,12 @@ func TestStandbyIsPromotedAfterLosingItsSourceAndItsWorkDirectoryInAReload(t *te
 	p.loseSourceAndWorkDirectoryInReload()
 	require.Greater(t, p.readTargetStatus().Revision, mvcc.Revision(base+3))
 
-	require.ErrorContains(t, getError(follow.ForcePromotion(t.Context(), p.options.Target, t.Output())), "--discard-reload")
-	revision, err := follow.DiscardReload(t.Context(), p.options.Target, t.Output())
+	require.ErrorContains(t, getError(follow.ForcePromotion(t.Context(), p.options.Target, t.Output(), nil)), "--discard-reload")
+	revision, err := follow.DiscardReload(t.Context(), p.options.Target, t.Output(), nil)
 	require.NoError(t, err)
 	require.EqualValues(t, base, revision)
 	// A command that is killed before its promotion is repeated too.
-	revision, err = follow.DiscardReload(t.Context(), p.options.Target, t.Output())
+	revision, err = follow.DiscardReload(t.Context(), p.options.Target, t.Output(), nil)
 	require.NoError(t, err)
 	require.EqualValues(t, base, revision)
 	actual, err := p.targetClient.Get(t.Context(), "", clientv3.WithPrefix())
@@ -345,7 +345,7 @@ func TestStandbyIsPromotedAfterLosingAReloadThatReplacesItsData(t *testing.T) {
 	p.compactSource(putRandomValues(t, p.sourceClient, "key/", 20, 2))
 	p.loseSourceAndWorkDirectoryInReload()
 	p.raiseSpaceAlarm()
-	require.NoError(t, getError(follow.DiscardReload(t.Context(), p.options.Target, t.Output())))
+	require.NoError(t, getError(follow.DiscardReload(t.Context(), p.options.Target, t.Output(), nil)))
 	require.Equal(t, expected, readValues(t, p.targetClient))
 	require.Empty(t, listAlarms(t, p.targetClient))
 
@@ -366,7 +366,7 @@ func TestReloadThatResumesUnderAnAlarmCanBeDiscarded(t *testing.T) {
 	p.beginTargetSnapshot()
 	p.raiseSpaceAlarm()
 	p.loseSourceAndWorkDirectoryInReload()
-	require.NoError(t, getError(follow.DiscardReload(t.Context(), p.options.Target, t.Output())))
+	require.NoError(t, getError(follow.DiscardReload(t.Context(), p.options.Target, t.Output(), nil)))
 	require.Equal(t, expected, readValues(t, p.targetClient))
 }
 
@@ -390,7 +390,7 @@ func TestDiscardedReloadMayExceedTheQuotaUntilItsCompaction(t *testing.T) {
 	require.NoError(t, getError(p.sourceClient.Delete(t.Context(), "old/", clientv3.WithPrefix())))
 	p.compactSource(putRandomValues(t, p.sourceClient, "new/", 20, 2))
 	p.loseSourceAndWorkDirectoryInReload()
-	require.NoError(t, getError(follow.DiscardReload(t.Context(), p.options.Target, t.Output())))
+	require.NoError(t, getError(follow.DiscardReload(t.Context(), p.options.Target, t.Output(), nil)))
 	require.Equal(t, expected, readValues(t, p.targetClient))
 	putKey(t, p.targetClient, "later")
 }
@@ -431,7 +431,7 @@ func TestSecondStandbyFollowsAStandbyThatHasDiscardedItsReload(t *testing.T) {
 	second.followUntil("following the source")
 	p.beginTargetSnapshot()
 	p.appendTargetBatch(changes.Batch(nil).Append(changes.Change{Kind: changes.Delete, Revision: p.readTargetStatus().Revision + 1, Key: []byte("key")}))
-	require.NoError(t, getError(follow.DiscardReload(t.Context(), p.options.Target, t.Output())))
+	require.NoError(t, getError(follow.DiscardReload(t.Context(), p.options.Target, t.Output(), nil)))
 	second.followUntil("following the source")
 	require.Equal(t, describeKeys(t, p.targetClient, 0), describeKeys(t, second.targetClient, 0))
 }

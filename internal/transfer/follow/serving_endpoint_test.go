@@ -42,7 +42,7 @@ func TestPromotionReportsNoSuccessForThePromotedSourceOfAListedStandby(t *testin
 	bothClusters := follow.Cluster{Endpoints: []string{p.target.ClientURL, chained.target.ClientURL}}
 	// On a busy machine, the standby can miss the timeout of one probe.
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		require.ErrorContains(c, getError(follow.ForcePromotion(t.Context(), bothClusters, t.Output())), "a standby")
+		require.ErrorContains(c, getError(follow.ForcePromotion(t.Context(), bothClusters, t.Output(), nil)), "a standby")
 	}, 30*time.Second, 100*time.Millisecond)
 	p.promoteTarget()
 }

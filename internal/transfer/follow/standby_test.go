@@ -132,7 +132,7 @@ func TestForcedPromotionNamesItsRevisionAndReusesNone(t *testing.T) {
 	t.Parallel()
 	source, target := membertest.StartCluster(t, 1)[0], membertest.StartCluster(t, 1)[0]
 	client, options := source.NewClient(), newOptions(t, source, target)
-	_, err := follow.ForcePromotion(t.Context(), options.Target, t.Output())
+	_, err := follow.ForcePromotion(t.Context(), options.Target, t.Output(), nil)
 	require.ErrorContains(t, err, "follows no other cluster")
 	waitForRevision, stop := startFollowing(t, options.Options, target)
 	waitForRevision(putKey(t, client, "first"))
@@ -162,13 +162,41 @@ func TestForcedPromotionNamesItsRevisionAndReusesNone(t *testing.T) {
 	// The backup of a standby founds an ordinary cluster.
 	putKey(t, membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: target.SaveBackup()})[0].NewClient(), "key")
 
-	revision, err := follow.ForcePromotion(t.Context(), options.Target, t.Output())
+	revision, err := follow.ForcePromotion(t.Context(), options.Target, t.Output(), nil)
 	require.NoError(t, err)
 	require.EqualValues(t, copied, revision)
 	require.Greater(t, putKey(t, client, "new"), lost)
 	require.ErrorIs(t, new(<-client.Watch(t.Context(), "new", clientv3.WithRev(lost+1))).Err(), rpctypes.ErrCompacted)
 	_, err = client.KeepAliveOnce(t.Context(), grant.ID)
 	require.NoError(t, err)
+}
+
+func TestForcedPromotionIsRefusedBesideARunningSource(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	waitForRevision, stop := startFollowing(t, p.options.Options, p.target)
+	waitForRevision(putKey(t, p.sourceClient, "first"))
+	require.ErrorIs(t, getError(follow.ForcePromotion(t.Context(), p.options.Target, t.Output(), nil)), follow.ErrSourceAnswers)
+	waitForRevision(putKey(t, p.sourceClient, "second"))
+	stop()
+
+	refusal := errors.New("the operator has declined")
+	require.ErrorIs(t, getError(follow.ForcePromotion(t.Context(), p.options.Target, t.Output(), func() error { return refusal })), refusal)
+	require.Equal(t, changes.Streaming, p.readTargetStatus().Phase)
+}
+
+func TestForcedPromotionSucceedsWhileTheCopyWaitsForALostSource(t *testing.T) {
+	t.Parallel()
+	p := startClusterPair(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	var follower errgroup.Group
+	follower.Go(func() error { return getError(follow.Follow(ctx, p.options.Options)) })
+	p.waitForTargetStatus(func(status changes.Status) bool { return status.CompleteMicroseconds > 0 })
+	p.source.Stop()
+	p.promoteTarget()
+	putKey(t, p.targetClient, "key")
+	cancel()
+	_ = follower.Wait() // It has either seen the promotion or the cancellation.
 }
 
 func TestFailedCutoverLeavesTheSourceServing(t *testing.T) {

@@ -36,5 +36,5 @@ func TestPromotionDoesNotTakeAFencedSourceForItsTarget(t *testing.T) {
 	p := newClusterPair(t, earlier.target, membertest.StartCluster(t, 1)[0])
 	p.interruptStop()
 	bothClusters := follow.Cluster{Endpoints: []string{p.source.ClientURL, p.target.ClientURL}}
-	require.ErrorContains(t, getError(follow.ForcePromotion(t.Context(), bothClusters, t.Output())), "is fenced itself")
+	require.ErrorContains(t, getError(follow.ForcePromotion(t.Context(), bothClusters, t.Output(), nil)), "is fenced itself")
 }
