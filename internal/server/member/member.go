@@ -159,6 +159,12 @@ func (m *Member) startParts() error {
 
 func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 	settings := m.settings
+	trustsDisk, err := m.storage.directory.UseTrust(settings.TrustDisk, m.storage.log.GetState().Token)
+	if err != nil {
+		return fmt.Errorf("record --trust-disk: %w", err)
+	} else if settings.TrustDisk && !trustsDisk {
+		m.logger.Warn("--trust-disk is ignored, because it has applied to an earlier recovery; remove it. It applies again after a start without it")
+	}
 	options := consensus.Options{
 		Name:                   settings.Name,
 		InitialCluster:         settings.InitialCluster,
@@ -179,7 +185,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		WitnessDirectory:       settings.WitnessDirectory,
 		StateDirectory:         settings.StateDirectory,
 		DataDirectory:          settings.DataDirectory,
-		TrustDisk:              settings.TrustDisk,
+		TrustDisk:              trustsDisk,
 		ForceNewCluster:        settings.ForceNewCluster,
 		CompletesRestore:       settings.CompletesRestore,
 		ReplacesClusterID:      uint64(settings.ReplacesClusterID),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -127,4 +128,39 @@ func TestSystemdIsNotified(t *testing.T) {
 	sizeBytes, _, err := socket.ReadFrom(message)
 	require.NoError(t, err)
 	require.Equal(t, "READY=1", string(message[:sizeBytes]))
+}
+
+func TestTrustDiskAppliesToOneRecovery(t *testing.T) {
+	t.Parallel()
+	members := membertest.StartCluster(t, 2)
+	m, other := members[0], members[1]
+	usualArguments := slices.Clip(m.Arguments)
+	// requireTrustAfterReboot reboots both machines, and starts only m.
+	requireTrustAfterReboot := func(isExpected bool, arguments ...string) {
+		t.Helper()
+		for _, rebooted := range members {
+			rebooted.Stop()
+			require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(rebooted.DataDirectory), "witness")))
+		}
+		m.Arguments = append(usualArguments, arguments...)
+		m.Start()
+		var reason string
+		require.Eventually(t, func() bool {
+			response, err := http.Get(m.ClientURL + "/health")
+			if err != nil {
+				return false
+			}
+			body, err := io.ReadAll(response.Body)
+			reason = string(body)
+			return errors.Join(err, response.Body.Close()) == nil && strings.Contains(reason, "--trust-disk")
+		}, testTimeout, 20*time.Millisecond)
+		require.Equal(t, isExpected, strings.Contains(reason, "they continue once each has waited"), reason)
+	}
+	requireTrustAfterReboot(true, "--trust-disk")
+	requireTrustAfterReboot(true, "--trust-disk")
+	other.Start()
+	m.WaitUntilReady()
+	requireTrustAfterReboot(false, "--trust-disk")
+	requireTrustAfterReboot(false)
+	requireTrustAfterReboot(true, "--trust-disk")
 }

@@ -217,6 +217,8 @@ func (c *Core) mayHaveUnrecordedVoters() bool {
 	return c.RecordDefect != "" && (!c.recovery.isGrowthRefused || c.known.GetFormat() < version.Format3)
 }
 
+const trustFlagAdvice = ". If that flag is left from an earlier recovery, start once without it first"
+
 func (c *Core) describeSilentVoters(incomplete *recovery.Poll) string {
 	silent, isDemoted := incomplete.ListMissingVoters(c.isOptionalInPolls), c.newDemotionCheck(incomplete)
 	var verifiedCount int
@@ -249,9 +251,9 @@ func (c *Core) describeSilentVoters(incomplete *recovery.Poll) string {
 	reason += ", and without a verified majority every voter must return. "
 	if c.known.GetFormat() >= version.Format4 && incomplete.HasUndamagedMajority() {
 		return reason + "If they are lost for good and no data directory was replaced by an older copy, run " +
-			declaration + ". To keep them as members, restart the unverified members with --trust-disk instead"
+			declaration + ". To keep them as members, restart the unverified members with --trust-disk instead" + trustFlagAdvice
 	}
-	return reason + "If no data directory was replaced by an older copy, restart the unverified members with --trust-disk"
+	return reason + "If no data directory was replaced by an older copy, restart the unverified members with --trust-disk" + trustFlagAdvice
 }
 
 func (c *Core) describeMembers(ids []NodeID) string {

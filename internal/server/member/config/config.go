@@ -139,7 +139,7 @@ func (c *Config) bindLeveeFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.MemoryBudgetBytes, "memory-budget", "Memory that the member never exceeds, such as 2GiB (default: the cgroup's limit, or else 2GiB)")
 	flags.StringVar(&c.WitnessDirectory, "witness-directory", "", "Directory in memory that outlives the process; it tells a restart from a disk that went back (default /dev/shm/levee-UID)")
 	flags.StringVar(&c.StateDirectory, "state-directory", "", "Directory that outlives a reboot and the data's volume; it keeps a member that has lost its data from founding a second cluster (default $XDG_STATE_HOME/levee or ~/.local/state/levee)")
-	flags.BoolVar(&c.TrustDisk, "trust-disk", false, "After reboots, wait only 60s for all voters; can lose writes if the data directory is an old copy")
+	flags.BoolVar(&c.TrustDisk, "trust-disk", false, "After reboots, wait only 60s for all voters. It applies to one recovery, and can lose writes if the data directory is an old copy")
 	flags.BoolVar(&c.CompletesRestore, "complete-restore", false, "Record that the members from before the restore are deleted, so that no unrelated cluster suspends this one")
 	flags.Var(&c.ReplacesClusterID, "replaces-cluster-id", "End a suspension after a restore by continuing in place of this cluster; stop its members first")
 	flags.Var(&c.LogRetentionLimitBytes, "log-retention-limit", "Most log that is kept only for a slow member before it gets a snapshot (default: derived from the data size)")
