@@ -87,6 +87,8 @@ type Options struct {
 	// TrustDisk, ForceNewCluster, CompletesRestore and ReplacesClusterID are documented in protocol.Config.
 	TrustDisk, ForceNewCluster, CompletesRestore bool
 	ReplacesClusterID                            uint64
+	// HasFailedCheck is documented in protocol.Description. CheckOtherCopies does not count such a member.
+	HasFailedCheck bool
 	// TrustDiskTimeout is how long a member with TrustDisk waits for all voters.
 	TrustDiskTimeout time.Duration
 

@@ -47,7 +47,7 @@ func CheckOtherCopies(options Options, identity protocol.Identity) (err error) {
 		case answer := <-answers:
 			known := answer.description.Known
 			isOwnCluster := answer.err == nil && isSameCluster(identity.Known, known)
-			hasData[answer.id] = isOwnCluster && !answer.description.IsDamaged
+			hasData[answer.id] = isOwnCluster && !answer.description.IsDamaged && !answer.description.HasFailedCheck
 			if isOwnCluster && known.Index > newest.Index {
 				newest = known
 			}

@@ -115,6 +115,7 @@ func (h *peerHandler) Describe() []byte {
 	description := protocol.Description{Known: current.known, IsLeader: current.id != 0 && current.leader == current.id, IsForcing: h.isForcing}
 	status := (*Node)(h).GetStatus()
 	description.HasLeader, description.IsVerified, description.IsDamaged = current.leader != 0, status.IsVerified, status.IsDamaged
+	description.HasFailedCheck = h.options.HasFailedCheck
 	description.IsSuspended = (*Node)(h).CheckServable() != nil
 	description.Auth = (*Node)(h).readAuthVersion()
 	if current.id == 0 {

@@ -85,6 +85,16 @@ func TestSoleVoterLeavesAnInterruptedRestoreRepeatable(t *testing.T) {
 	m.RestoreBackup([]*membertest.Member{m}, options)
 }
 
+// newUnreadableSegmentFS fails the reads of the first log segment while isUnreadable is true.
+func newUnreadableSegmentFS(isUnreadable *atomic.Bool) vfs.FS {
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isUnreadable.Load() && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, "0000000001.log") {
+			return &os.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+}
+
 func TestPermanentlyUnreadableSegmentIsSetAside(t *testing.T) {
 	t.Parallel()
 	for name, isFoundAtStart := range map[string]bool{"start": true, "read": false} {
@@ -94,12 +104,7 @@ func TestPermanentlyUnreadableSegmentIsSetAside(t *testing.T) {
 			putValue(t, m, "key", "value")
 			m.Stop()
 			var isUnreadable atomic.Bool
-			m.LogFileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-				if isUnreadable.Load() && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, "0000000001.log") {
-					return &os.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
-				}
-				return nil
-			}))
+			m.LogFileSystem = newUnreadableSegmentFS(&isUnreadable)
 			if isUnreadable.Store(isFoundAtStart); isFoundAtStart {
 				requireStartFails(t, m, "set aside")
 				return

@@ -186,6 +186,7 @@ func (m *Member) startConsensus(applier *apply.Applier) (err error) {
 		StateDirectory:         settings.StateDirectory,
 		DataDirectory:          settings.DataDirectory,
 		TrustDisk:              trustsDisk,
+		HasFailedCheck:         settings.CorruptGeneration == m.storage.directory.GetGeneration().Path,
 		ForceNewCluster:        settings.ForceNewCluster,
 		CompletesRestore:       settings.CompletesRestore,
 		ReplacesClusterID:      uint64(settings.ReplacesClusterID),

@@ -1,14 +1,19 @@
 package member_test
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/server/member"
+	"levee.example/levee/internal/server/member/config"
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/storage/integrity/damagetest"
 )
@@ -54,6 +59,41 @@ func TestFailedCheckSetsOnlyAMinorityAside(t *testing.T) {
 	first.Start()
 	deleteLog(t, second)
 	requireDataStays(second)
+}
+
+// A start does not read the unreadable segment, so the member runs between its failures.
+func TestCorruptMemberInARestartLoopIsNoIntactCopy(t *testing.T) {
+	t.Parallel()
+	members := membertest.StartCluster(t, 3, "--value-copy-delay=1h")
+	looping, second := members[0], members[1]
+	putValue(t, looping, "key", "value")
+	looping.Stop()
+	var isUnreadable atomic.Bool
+	settings, err := config.Parse(looping.Arguments...)
+	require.NoError(t, err)
+	settings.LogFileSystem = newUnreadableSegmentFS(&isUnreadable)
+	started, err := member.Start(settings, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	looping.WaitUntilReady()
+	second.Stop()
+	deleteLog(t, second)
+	isUnreadable.Store(true)
+	_, readErr := looping.NewClient().Get(t.Context(), "key", clientv3.WithSerializable())
+	select {
+	case <-started.Failed():
+	case <-time.After(testTimeout):
+	}
+	require.ErrorIs(t, started.Stop(), consensus.ErrOtherCopiesUnconfirmed)
+	require.Error(t, readErr)
+
+	// member.Run starts the member again with the same settings.
+	isUnreadable.Store(false)
+	started, err = member.Start(settings, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, started.Stop()) }()
+	looping.WaitUntilReady()
+	_, err = tryStart(t, second)
+	require.ErrorIs(t, err, consensus.ErrOtherCopiesUnconfirmed)
 }
 
 func TestQuarantineIsMarkedOnceTheMemberHasRecovered(t *testing.T) {

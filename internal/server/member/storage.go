@@ -115,6 +115,7 @@ func (m *Member) quarantineIfCorrupt() error {
 	if !isCorruption(m.confirmUnreadable(context.Background(), context.Cause(m.failure))) {
 		return nil
 	}
+	m.settings.CorruptGeneration = m.storage.directory.GetGeneration().Path
 	identity, err := protocol.ReadIdentity(m.storage.directory)
 	if err != nil && !isCorruption(m.confirmUnreadable(context.Background(), err)) {
 		return err

@@ -90,6 +90,8 @@ type Description struct {
 	IsSuspended bool `json:",omitempty"`
 	// IsDamaged is Status.IsDamaged. It is false before release 0.5.0.
 	IsDamaged bool `json:",omitempty"`
+	// HasFailedCheck is true if the process has found corrupt data that it could not set aside yet. It is false before release 0.6.0.
+	HasFailedCheck bool `json:",omitempty"`
 	// Auth is zero before release 0.5.0.
 	Auth AuthVersion `json:",omitzero"`
 }

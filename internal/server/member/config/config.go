@@ -78,6 +78,8 @@ type Config struct {
 	ListStallTimeout                        time.Duration
 	ValueCopyDelay                          time.Duration
 
+	// CorruptGeneration has no flag. It is empty, or the path of a generation that has failed a check in an earlier start of this process.
+	CorruptGeneration string
 	// LogFileSystem has no flag. It is nil unless a test injects faults into the log's files.
 	LogFileSystem vfs.FS
 
