@@ -128,6 +128,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports that the voters have different data, and that no majority agrees."
           description: Start the stopped voters with their data directories, so that a majority decides.
+      - alert: LeveeRestoreIncomplete
+        expr: max by (job) (levee_restore_incomplete) == 1
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The restore of {{ $labels.job }} is not complete, so an unrelated cluster that dials one of its addresses can suspend it."
+          description: Once the data from before the restore is deleted, restart one member with --complete-restore.
       - alert: LeveeBackupBehind
         # The range covers the failed scrapes of a command that keeps restarting. LeveeBackupStopped covers longer intervals.
         expr: last_over_time(levee_backup_age_seconds[5m]) > 60

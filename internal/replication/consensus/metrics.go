@@ -63,6 +63,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if clusterID := c.node.view.Load().known.GetFinalClusterID(); clusterID != 0 {
 		emit("levee_cluster_info", "1 for the ID of this member's cluster.", 1, prometheus.Labels{"cluster_id": strconv.FormatUint(clusterID, 16)})
 	}
+	known := c.node.view.Load().known
+	emit("levee_restore_incomplete", "1 from a restore until --complete-restore. An unrelated cluster can suspend this one meanwhile.", toFloat(known.RestoreID != 0 && !known.IsRestoreComplete), nil)
 	emit("levee_disk_verified", "0 while the member recovers from a possibly old or empty disk.", toFloat(status.IsVerified), nil)
 	for _, member := range c.node.GetMembers() {
 		emit("levee_member_info", "1 for each member that this member knows.", 1, prometheus.Labels{

@@ -53,6 +53,8 @@ type Usage struct {
 	WatcherCount        int64 `json:"watchers"`
 	EvictionCount       int64 `json:"evictions"`
 	RefusalCount        int64 `json:"refusals"`
+	// IsRestoreIncomplete is true from a restore until --complete-restore.
+	IsRestoreIncomplete bool `json:"is_restore_incomplete"`
 	// QuarantinedPaths has the directories that the member has set aside as corrupt, until it has recovered from its peers.
 	QuarantinedPaths []string `json:"quarantined_paths,omitempty"`
 	// Pools is ordered by name.

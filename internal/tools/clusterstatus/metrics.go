@@ -85,6 +85,7 @@ func readUsage(metrics *metricReader) Usage {
 	usage.UsableMemoryBytes = cmp.Or(int64(metrics.families.SumSeries("levee_memory_usable_bytes")), usage.MemoryBudgetBytes)
 	usage.IsBudgetUnconfirmed = metrics.families.SumSeries("levee_memory_budget_unconfirmed") == 1
 	usage.IsThrashing = metrics.families.SumSeries("levee_memory_thrashing") == 1
+	usage.IsRestoreIncomplete = metrics.families.SumSeries("levee_restore_incomplete") == 1
 	readPools := func(name string) map[string]int64 { return indexByLabel(metrics.getSeries(name), "pool") }
 	used, limits := readPools("levee_pool_used_bytes"), readPools("levee_pool_limit_bytes")
 	waiters, refusals := readPools("levee_pool_waiters"), readPools("levee_pool_refusals_total")

@@ -15,6 +15,8 @@ const (
 	unknownCell = "-"
 	// fullestPoolCount is the most pools that a member's row names.
 	fullestPoolCount = 3
+
+	incompleteRestoreAdvice = "it was restored, and an unrelated cluster can suspend it: once the data from before the restore is deleted, restart one member with --complete-restore"
 )
 
 // FormatTable returns one row for each member, then the members' problems, and optionally one row for each pool.
@@ -45,6 +47,9 @@ func FormatTable(members []Member, showsPools bool) string {
 		for _, pool := range member.Pools {
 			poolRows = append(poolRows, []string{name, pool.Name, formatBytes(pool.UsedBytes), formatBytes(pool.LimitBytes), fmt.Sprint(pool.WaiterCount), fmt.Sprint(pool.RefusalCount)})
 		}
+	}
+	if slices.ContainsFunc(members, func(member Member) bool { return member.Usage != nil && member.IsRestoreIncomplete }) {
+		problemRows = append(problemRows, []string{"cluster:", incompleteRestoreAdvice})
 	}
 	sections := []string{formatRows(rows)}
 	// It precedes the problems, which can advise --force-new-cluster.
