@@ -128,6 +128,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports that the voters have different data, and that no majority agrees."
           description: Start the stopped voters with their data directories, so that a majority decides.
+      - alert: LeveeStoredDataMismatch
+        expr: levee_stored_data_mismatch == 1
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} has found that the voters store different keys or values, and that no majority agrees."
+          description: Start the stopped voters. If all run, compare their backups, and replace the data directory of the wrong one.
       - alert: LeveeRestoreIncomplete
         expr: max by (job) (levee_restore_incomplete) == 1
         for: 15m

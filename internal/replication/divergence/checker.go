@@ -4,8 +4,8 @@
 // leader publishes the hash on which a majority of the voters agrees. Each member, the leader included,
 // compares that with its own. Nothing is written to the log. docs/internals/formats/commands.md specifies the calls.
 //
-// The state hash covers changes, and not stored rows. So a member with data of an earlier release, whose files
-// lacked the checks against stale blocks, also has its stored contents compared once, through the same calls.
+// The state hash covers changes, and not stored rows. So the stored contents are compared too, through the same calls: periodically,
+// and at once on a member with data of an earlier release, whose files lacked the checks against stale blocks.
 package divergence
 
 import (
@@ -25,6 +25,7 @@ import (
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/mvcc"
 )
 
@@ -81,6 +82,8 @@ type Checker struct {
 	// round and contentRound are used while this member leads.
 	round        round
 	contentRound contentRound
+	// ownContents is content.state as of the last report.
+	ownContents datadir.ComparisonState
 	// firstDelayTime is when CheckSendable first delayed a snapshot for the comparison of contents.
 	firstDelayTime time.Time
 }
@@ -90,9 +93,15 @@ func NewChecker(logger *slog.Logger, registerer prometheus.Registerer) *Checker 
 	factory := promauto.With(registerer)
 	return &Checker{
 		logger: logger, suspensions: wait.NewSignal(),
-		content: contentChecker{logger: logger, uncompared: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "levee_migrated_data_uncompared", Help: "1 until a majority of the voters has confirmed the data that this member has from an earlier release.",
-		})},
+		content: contentChecker{
+			logger: logger,
+			uncompared: factory.NewGauge(prometheus.GaugeOpts{
+				Name: "levee_migrated_data_uncompared", Help: "1 until a majority of the voters has confirmed the data that this member has from an earlier release.",
+			}),
+			mismatch: factory.NewGauge(prometheus.GaugeOpts{
+				Name: "levee_stored_data_mismatch", Help: "1 on a leader whose periodic comparison has found voters with different data and no majority, until a majority confirms its own.",
+			}),
+		},
 		confirmedIndex: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "levee_state_hash_confirmed_index", Help: "Last applied index at which this member's state hash equaled that of a majority of the voters.",
 		}),
@@ -100,6 +109,12 @@ func NewChecker(logger *slog.Logger, registerer prometheus.Registerer) *Checker 
 			Name: "levee_state_hash_disputed", Help: "1 while the voters' state hashes differ and no majority agrees.",
 		}),
 	}
+}
+
+// SchedulePeriodicComparisons must precede CompareHashes. While this member leads, it then has the stored contents
+// compared once per interval, at a time when isAllowed returns true.
+func (c *Checker) SchedulePeriodicComparisons(interval time.Duration, isAllowed func() bool) {
+	c.content.schedule = contentSchedule{interval: interval, isAllowed: isAllowed, startTime: time.Now()}
 }
 
 // RecordHash takes the hash after each applied entry, and that of a store that was opened or replaced.
@@ -144,9 +159,6 @@ func (c *Checker) CompareHashes(ctx context.Context, node Node) error {
 
 func (c *Checker) sendReport(ctx context.Context, node Node) (received response, err error) {
 	_, self, _ := node.GetHeader()
-	c.mutex.Lock()
-	own := c.history.findSample(c.requestedIndex)
-	c.mutex.Unlock()
 	isCopy, err := c.storage.IsUnconfirmedCopy()
 	if err != nil {
 		return received, err
@@ -155,6 +167,10 @@ func (c *Checker) sendReport(ctx context.Context, node Node) (received response,
 	if err != nil {
 		return received, err
 	}
+	c.mutex.Lock()
+	own := c.history.findSample(c.requestedIndex)
+	c.ownContents = c.content.state
+	c.mutex.Unlock()
 	encoded, err := binary.Append(nil, binary.BigEndian, report{Version: reportFormatVersion, Member: self, Sample: own, IsCopy: isCopy, Content: content})
 	if err != nil {
 		return received, err

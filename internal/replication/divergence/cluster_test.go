@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -191,5 +193,65 @@ func TestMaintenanceCausesNoFalseAlarm(t *testing.T) {
 		runStep()
 		writeEveryKindOfChange(t, members[0].NewClient(), fmt.Sprint("after", index))
 		requireConfirmedHashes(t, members...)
+	}
+}
+
+// plantRows stops members, and stores values[index] under the key "planted" on members[index]. The state hashes stay equal, as after an error in a stored row.
+func plantRows(t *testing.T, members []*membertest.Member, values ...string) {
+	for _, m := range members {
+		_, err := m.NewClient().Put(t.Context(), "kept", "value")
+		require.NoError(t, err)
+	}
+	requireConfirmedHashes(t, members...)
+	for _, m := range members {
+		m.Stop()
+	}
+	for index, m := range members {
+		editStore(t, m, func(writer *mvcc.Writer) {
+			stateHash := writer.GetStateHash()
+			current, _ := writer.GetRevisions()
+			version := mvcc.Version{Key: []byte("planted"), Sequence: mvcc.Sequence{Revision: current + 1}, CreateRevision: current + 1, VersionNumber: 1}
+			require.NoError(t, writer.ImportInline(version, mvcc.EncodeValue(nil, []byte(values[index])), len(values[index])))
+			writer.EndRevision()
+			// The Writer has no method that bypasses the state hash.
+			field := reflect.Indirect(reflect.ValueOf(writer).Elem().FieldByName("state")).FieldByName("stateHash")
+			*(*mvcc.StateHash)(field.Addr().UnsafePointer()) = stateHash
+		})
+		m.Arguments = append(m.Arguments, "--data-comparison-interval=1s")
+	}
+}
+
+func TestPeriodicComparisonStopsAMemberWithAWrongRow(t *testing.T) {
+	t.Parallel()
+	members := membertest.StartCluster(t, 3)
+	plantRows(t, members, "wrong", "right", "right")
+	for _, m := range members {
+		m.Start()
+	}
+	err := members[0].WaitForFailure()
+	require.ErrorIs(t, err, divergence.ErrDiverged)
+	require.ErrorContains(t, err, "stored keys and values")
+	for _, m := range members[1:] {
+		m.WaitUntilReady()
+	}
+}
+
+// The data of a restore is an unconfirmed copy, like that of a snapshot.
+func TestWrongRowAndItsCopyDoNotOutvoteAHealthyMember(t *testing.T) {
+	t.Parallel()
+	members := membertest.StartRestoredCluster(t, 3, snapshot.RestoreOptions{SnapshotPath: membertest.StartCluster(t, 1)[0].SaveBackup()})
+	plantRows(t, members, "wrong", "wrong", "right")
+	for _, m := range members {
+		m.Start()
+	}
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(members, func(m *membertest.Member) bool {
+			families, err := exposition.FetchFamilies(t.Context(), http.DefaultClient, m.ClientURL)
+			return err == nil && families.SumSeries("levee_stored_data_mismatch") == 1
+		})
+	}, timeout, 20*time.Millisecond)
+	for _, m := range members {
+		_, err := m.NewClient().Put(t.Context(), "later", "value")
+		require.NoError(t, err)
 	}
 }

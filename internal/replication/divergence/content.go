@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -60,6 +61,8 @@ type hashTask struct {
 	done chan struct{}
 	hash uint32
 	err  error
+	// isStored means that MarkCompared has recorded the confirmation of hash.
+	isStored bool
 }
 
 func (t *hashTask) getProgress() (_ hashProgress, hash uint32) {
@@ -80,9 +83,10 @@ func (t *hashTask) getProgress() (_ hashProgress, hash uint32) {
 // contentChecker is a member's side of the comparison of contents. One goroutine calls
 // createReport, handleResponse and storeResult, in that order.
 type contentChecker struct {
-	logger     *slog.Logger
-	uncompared prometheus.Gauge
-	storage    contentStorage
+	logger               *slog.Logger
+	uncompared, mismatch prometheus.Gauge
+	schedule             contentSchedule
+	storage              contentStorage
 	// task is nil until the leader requests a hash. A complete one stays, so that a new leader needs no new hash.
 	task *hashTask
 	// state and report are those of the last createReport. isConfirmed means that a majority has the hash of report.
@@ -122,7 +126,7 @@ func (c *contentChecker) handleResponse(ctx context.Context, received contentRes
 			return fmt.Errorf("%w: the hash of its stored keys and values from revision %d to %d is %08x, expected %08x",
 				ErrDiverged, received.Range.Base, received.Range.Last, c.report.Hash, received.Hash)
 		}
-	case received.IsAgreed && !c.state.IsUncompared:
+	case received.IsAgreed && !c.state.IsUncompared && !c.schedule.isLateHashDue(c.state.ComparedTime, time.Now()) && received.Range != c.report.Range:
 		c.stopTask()
 	case received.Range != c.report.Range || c.report.Progress == hashFailed:
 		c.stopTask()
@@ -134,13 +138,15 @@ func (c *contentChecker) handleResponse(ctx context.Context, received contentRes
 }
 
 func (c *contentChecker) storeResult() error {
-	if !c.isConfirmed || !c.state.IsUncompared {
+	if !c.isConfirmed || c.task.isStored {
 		return nil
 	}
 	if err := c.storage.MarkCompared(c.state.Generation); err != nil {
 		return err
 	}
-	c.logger.Info("a majority of the voters has confirmed the data from an earlier release", "revision", c.report.Range.Last)
+	c.task.isStored = true
+	c.mismatch.Set(0)
+	c.logger.Info("a majority of the voters has confirmed the stored keys and values", "revision", c.report.Range.Last)
 	return nil
 }
 

@@ -28,6 +28,8 @@ type contentRound struct {
 	// lastRunningTime is the start of the round, or the last report of any running hash.
 	lastRunningTime time.Time
 	isDisputeLogged bool
+	// isPeriodic means that no member is uncompared. Voters that differ without a majority then keep serving, because any of them may be right.
+	isPeriodic bool
 }
 
 // CheckSendable returns ErrDisputed or ErrComparing while this member must not send a snapshot. It delays that of uncompared
@@ -57,7 +59,7 @@ func (c *Checker) CheckSendable() error {
 // countContentReportLocked runs on the leader. isDisputed means that the voters differ, and that no running hash can give a majority.
 func (c *Checker) countContentReportLocked(received report, members []consensus.Member, now time.Time) (_ contentResponse, isDisputed bool) {
 	round, content := &c.contentRound, received.Content
-	isFirst := round.Range == (revisionRange{}) && content.IsUncompared
+	isFirst := (round.Range == (revisionRange{}) || round.isPeriodic) && content.IsUncompared
 	switch {
 	case isFirst && (content.Progress == hashRunning || content.Progress == hashComplete):
 		// The hashes that an earlier leader has requested stay usable.
@@ -65,6 +67,11 @@ func (c *Checker) countContentReportLocked(received report, members []consensus.
 	case isFirst || round.isObsoleteFor(content, now):
 		current, compacted := c.storage.GetRevisions()
 		round.startRound(revisionRange{Base: max(compacted, 0), Last: current}, now)
+	case c.isPeriodicRoundDueLocked(members, now):
+		// Compaction removes the history, and every key that outlasts it is in the current state.
+		current, _ := c.storage.GetRevisions()
+		round.startRound(revisionRange{Base: current, Last: current}, now)
+		round.isPeriodic = true
 	case round.Range == (revisionRange{}):
 		return contentResponse{}, false
 	}
@@ -72,9 +79,19 @@ func (c *Checker) countContentReportLocked(received report, members []consensus.
 	isDisputed = round.countVotes(members) && now.Sub(round.lastProgressTime) > contentIdleTimeout
 	if isDisputed && !round.isDisputeLogged {
 		round.isDisputeLogged = true
+		if round.isPeriodic {
+			c.content.mismatch.Set(1)
+		}
 		c.logger.Error("the voters' stored keys and values differ, and no majority agrees", "revision", round.Range.Last, "hashes", fmt.Sprint(round.votes))
 	}
-	return round.contentResponse, isDisputed
+	return round.contentResponse, isDisputed && !round.isPeriodic
+}
+
+// isPeriodicRoundDueLocked is false until the round of an uncompared member has a result.
+func (c *Checker) isPeriodicRoundDueLocked(members []consensus.Member, now time.Time) bool {
+	round := &c.contentRound
+	isReplaceable := round.Range == (revisionRange{}) || round.isPeriodic || round.IsAgreed
+	return len(members) > 1 && isReplaceable && !c.ownContents.IsUncompared && c.content.schedule.isRoundDue(c.ownContents.ComparedTime, round.lastRunningTime, now)
 }
 
 func (r *contentRound) startRound(revisions revisionRange, now time.Time) {
@@ -83,7 +100,7 @@ func (r *contentRound) startRound(revisions revisionRange, now time.Time) {
 
 // isObsoleteFor reports whether the hash of the sender of content is needed but compacted, and a new round would abandon no running hash.
 func (r *contentRound) isObsoleteFor(content contentReport, now time.Time) bool {
-	return content.Range == r.Range && content.Progress == hashCompacted && (content.IsUncompared || !r.IsAgreed) && now.Sub(r.lastRunningTime) > contentIdleTimeout
+	return !r.isPeriodic && content.Range == r.Range && content.Progress == hashCompacted && (content.IsUncompared || !r.IsAgreed) && now.Sub(r.lastRunningTime) > contentIdleTimeout
 }
 
 // recordReport replaces the earlier report of sender, whose data a snapshot can have replaced since.

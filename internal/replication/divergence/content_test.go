@@ -26,21 +26,30 @@ type migratedMember struct {
 	extraHashDuration          time.Duration
 	// firstError is the result of the first hash.
 	firstError error
+	// comparisonInterval is zero, or else the contents are not uncompared, and isCopy applies until they are confirmed.
+	comparisonInterval time.Duration
 }
 
 type fakeContents struct {
 	migratedMember
 	isUncompared atomic.Bool
 	hashCount    atomic.Int64
+	comparedTime atomic.Pointer[time.Time]
 }
 
 func (s *fakeContents) GetComparisonState() (datadir.ComparisonState, error) {
 	isUncompared := s.isUncompared.Load()
+	if comparedTime := s.comparedTime.Load(); comparedTime != nil {
+		return datadir.ComparisonState{ComparedTime: *comparedTime}, nil
+	} else if s.comparisonInterval > 0 {
+		return datadir.ComparisonState{IsCopy: s.isCopy}, nil
+	}
 	return datadir.ComparisonState{IsUncompared: isUncompared, IsCopy: isUncompared && s.isCopy}, nil
 }
 
 func (s *fakeContents) MarkCompared(datadir.Generation) error {
 	s.isUncompared.Store(false)
+	s.comparedTime.Store(new(time.Now()))
 	return nil
 }
 
@@ -79,6 +88,7 @@ func simulateComparison(t *testing.T, members []migratedMember, duration time.Du
 		checkers[index], storages[index].migratedMember = NewChecker(slog.New(slog.DiscardHandler), nil), member
 		storages[index].isUncompared.Store(true)
 		require.NoError(t, checkers[index].LoadState(&storages[index]))
+		checkers[index].SchedulePeriodicComparisons(member.comparisonInterval, func() bool { return true })
 		if checkers[index].RecordHash(1, 1); !member.isStopped {
 			running.Go(func() {
 				results[index] = checkers[index].CompareHashes(ctx, fakeNode{cluster, cluster.members[index].ID})
@@ -143,6 +153,34 @@ func TestMigratedContentsAreComparedOnce(t *testing.T) {
 				duration += time.Minute
 			}
 			require.Equal(t, test.expected, simulateComparison(t, test.members, duration), name)
+		})
+	}
+}
+
+func TestContentsAreComparedPeriodically(t *testing.T) {
+	const interval = 6 * time.Minute
+	stale, stopped := migratedMember{isStale: true}, migratedMember{isStopped: true}
+	for name, test := range map[string]struct {
+		members  []migratedMember
+		expected comparisonOutcome
+	}{
+		"equal":          {[]migratedMember{{}, {}, {}}, comparisonOutcome{confirmed: []int{0, 1, 2}, leaderHashCount: 2}},
+		"a sole member":  {[]migratedMember{{}}, comparisonOutcome{}},
+		"stale follower": {[]migratedMember{{}, stale, {}}, comparisonOutcome{confirmed: []int{0, 2}, diverged: []int{1}, leaderHashCount: 2}},
+		"the stale follower finishes last": {
+			[]migratedMember{{}, {}, {isStale: true, extraHashDuration: time.Minute}}, comparisonOutcome{confirmed: []int{0, 1}, diverged: []int{2}, leaderHashCount: 2},
+		},
+		"a tie suspends no member": {[]migratedMember{{}, stale, stopped}, comparisonOutcome{leaderHashCount: 7}},
+		"a copy adds no vote":      {[]migratedMember{stale, {isStale: true, isCopy: true}, {}}, comparisonOutcome{leaderHashCount: 7}},
+		"a compacted range is tried again": {
+			[]migratedMember{{}, {firstError: mvcc.ErrCompacted}, stopped}, comparisonOutcome{confirmed: []int{0, 1}, leaderHashCount: 3},
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			for index := range test.members {
+				test.members[index].comparisonInterval = interval
+			}
+			require.Equal(t, test.expected, simulateComparison(t, test.members, 10*time.Minute), name)
 		})
 	}
 }

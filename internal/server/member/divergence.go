@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/divergence"
 	"levee.example/levee/internal/server/rpc"
 	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/mvcc"
+	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/apply"
 )
 
 func (m *Member) addDivergenceRemedy(err error) error {
@@ -53,7 +56,11 @@ func (m *Member) closeConnectionsAtDisputes(ctx context.Context, server *rpc.Ser
 }
 
 // startDivergenceCheck makes the member fail, now and at every later start, once a majority contradicts its state.
-func (m *Member) startDivergenceCheck(node divergence.Node) {
+func (m *Member) startDivergenceCheck(node divergence.Node, applier *apply.Applier) {
+	// A member of 0.5.0 does not report that its contents are a copy. A load adds rows to the current revision.
+	m.hashChecker.SchedulePeriodicComparisons(m.settings.DataComparisonInterval, func() bool {
+		return m.storage.store.GetFormat() >= version.Format6 && applier.GetFollowStatus().Phase != changes.Loading
+	})
 	m.node.SetDisputeCheck(func() bool { return m.hashChecker.CheckServable() != nil })
 	m.startTask(func(ctx context.Context) {
 		if err := m.hashChecker.CompareHashes(ctx, node); err != nil {

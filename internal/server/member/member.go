@@ -258,7 +258,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 	})
 	m.startTask(func(ctx context.Context) { spaceMonitor.Run(ctx, executor.RaiseSpaceAlarm) })
 
-	m.startDivergenceCheck(leaderCalls.getServiceNode(hashReportService))
+	m.startDivergenceCheck(leaderCalls.getServiceNode(hashReportService), applier)
 	leases := lease.Start(lease.Options{
 		Node: leaderCalls.getServiceNode(leaseService), Proposer: executor, Timers: timers,
 		MemoryBytes: budget.GetMaxLeaseBytes(plan.TotalBytes), AdmitTimers: plan.AdmitLeaseTimers,

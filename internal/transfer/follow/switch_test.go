@@ -77,7 +77,10 @@ func TestPromotionDuringACutoverKeepsTheFence(t *testing.T) {
 		t.Run(step, func(t *testing.T) {
 			t.Parallel()
 			p := startClusterPair(t)
-			options := p.getOptionsWithHook(step, func() { p.promoteTarget() })
+			// This is the request of a ForcePromotion whose check of the source has preceded the cutover.
+			options := p.getOptionsWithHook(step, func() {
+				require.NoError(t, getError(sendRequest(t, p.targetClient, changes.Request{Header: changes.Header{Action: changes.Promote, Session: p.readTargetStatus().Session}})))
+			})
 			options.StopSource = func(context.Context) error { return errors.New("exit status 1") }
 			require.ErrorContains(t, getError(follow.CutOver(t.Context(), options)), "has made the target serve")
 			require.Len(t, listAlarms(t, p.sourceClient), 1)

@@ -37,6 +37,8 @@ tests:
       - {series: 'levee_disk_verified{instance="b"}', values: 1x20}
       - {series: 'levee_snapshot_corrupt_files_total{instance="a"}', values: 1x20}
       - {series: 'levee_snapshot_corrupt_files_total{instance="b"}', values: 0x20}
+      - {series: 'levee_stored_data_mismatch{instance="a"}', values: 1x20}
+      - {series: 'levee_stored_data_mismatch{instance="b"}', values: 0x20}
       - {series: 'levee_restore_incomplete{instance="a",job="a"}', values: 1x20}
       - {series: 'levee_restore_incomplete{instance="b",job="b"}', values: 1x17 0 0 0}
       - {series: 'levee_state_hash_disputed{instance="a"}', values: 1x20}
@@ -67,6 +69,7 @@ tests:
           - {labels: '{alertname="LeveeLogRetainedForMember",member="a"}', value: 1}
           - {labels: '{alertname="LeveeMemberNeedsSnapshot",member="a"}', value: 1}
           - {labels: '{alertname="LeveeMemberNotVerified",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveeStoredDataMismatch",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeRestoreIncomplete"}', value: 1}
           - {labels: '{alertname="LeveeStateDisputed",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeCorruptFile",instance="a"}', value: 1}

@@ -76,6 +76,7 @@ type Config struct {
 	LogRetentionLimitBytes, LogSegmentBytes ByteSize
 	WatchStallTimeout, WatchLagTimeout      time.Duration
 	ListStallTimeout                        time.Duration
+	DataComparisonInterval                  time.Duration
 	ValueCopyDelay                          time.Duration
 
 	// CorruptGeneration has no flag. It is empty, or the path of a generation that has failed a check in an earlier start of this process.
@@ -150,6 +151,7 @@ func (c *Config) bindLeveeFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.WatchStallTimeout, "watch-stall-timeout", 30*time.Second, "Evict a stream with a single watch that accepts nothing for this long")
 	flags.DurationVar(&c.WatchLagTimeout, "watch-lag-timeout", time.Minute, "Stop delaying reclamation for a watcher that takes this long to read one revision")
 	flags.DurationVar(&c.ListStallTimeout, "list-stall-timeout", 5*time.Second, "Close a connection that leaves a response unread for this long while others need its memory")
+	flags.DurationVar(&c.DataComparisonInterval, "data-comparison-interval", 6*time.Hour, "Time between two comparisons of all members' stored keys and values")
 	flags.DurationVar(&c.ValueCopyDelay, "value-copy-delay", 10*time.Second, "Age at which a value moves from the log to the key-ordered store")
 }
 

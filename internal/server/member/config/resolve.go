@@ -124,6 +124,7 @@ func (c *Config) validateLimits() (errs []error) {
 		{"watch-stall-timeout", c.WatchStallTimeout > 0},
 		{"watch-lag-timeout", c.WatchLagTimeout > 0},
 		{"list-stall-timeout", c.ListStallTimeout > 0},
+		{"data-comparison-interval", c.DataComparisonInterval > 0},
 		{"value-copy-delay", c.ValueCopyDelay > 0},
 	} {
 		if !limit.isPositive {
