@@ -25,7 +25,7 @@ None of these was reproduced on purpose, so none has a test.
 - One lease had keys 160 s after its deadline, while leaders changed at most 19 s apart. Each new leader restarts the TTLs, which would explain it, but that lease's TTL was not recorded.
 - Several restores from archives, at revisions around an outage of `levee backup`, had leases that were revoked 4 to 8 s earlier. One `--time` was refused outside the outages that `verify` listed.
 - By reading: watch streams that wait to catch up or to resume still have an [uncharged goroutine](bugs/goroutines-of-waiting-watch-streams.md) each, and a proxy's watch above `--max-watchers` can make its client list in a loop.
-- By reading: a corrupt member that restarts in a loop describes itself as undamaged between its failures, so another one can count it as a copy.
+- By reading: a corrupt member that restarts in a loop describes itself as undamaged between its failures, so another one can count it as a copy. [It was real, and is fixed](unsafe-defaults.md).
 - By reading: a new member that receives the snapshot of a store from etcd before that store's first reclamation could miss a deletion in its summary of compacted keys. One attempt did not reach that window.
 - By reading: a `levee migrate` of 0.4.0 that follows one of 0.5.0 confirms no leases, so the standby's archive confirms none either.
 - With four threads of python3-etcd3, 6 of 1,200 forbidden `watch_once` calls timed out instead of raising an error.

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/tools/clusterstatus"
+	"levee.example/levee/internal/transfer/snapshot"
 )
 
 // startProcess runs member as a process, because only a process measures its memory.
@@ -105,4 +108,23 @@ func TestStatusFailsForTwoClusters(t *testing.T) {
 	second.WaitUntilReady()
 	_, err := runCommand(t, "status", "--endpoints", first.ClientURL+","+second.ClientURL)
 	require.ErrorContains(t, err, "2 clusters")
+}
+
+func TestStatusReportsARestoreUntilItIsComplete(t *testing.T) {
+	t.Parallel()
+	binary, restored := membertest.BuildBinary(t), membertest.New(t, "restored")
+	restored.RestoreBackup([]*membertest.Member{restored}, snapshot.RestoreOptions{SnapshotPath: membertest.StartCluster(t, 1)[0].SaveBackup()})
+	for _, flags := range [][]string{nil, {"--complete-restore"}} {
+		ctx, stop := context.WithCancel(t.Context())
+		process := exec.CommandContext(ctx, binary, slices.Concat(restored.Arguments, flags)...)
+		require.NoError(t, process.Start())
+		restored.WaitUntilReady()
+		assert.EventuallyWithT(t, func(c *assert.CollectT) {
+			output, err := exec.CommandContext(ctx, binary, "status", "--endpoints", restored.ClientURL).CombinedOutput()
+			require.NoError(c, err)
+			require.Equal(c, flags == nil, strings.Contains(string(output), "--complete-restore"), "%s", output)
+		}, time.Minute, 50*time.Millisecond)
+		stop()
+		require.Error(t, process.Wait())
+	}
 }

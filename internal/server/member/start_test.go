@@ -21,9 +21,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/tools/clusterstatus"
 	"levee.example/levee/internal/tools/localcluster"
-	"levee.example/levee/internal/transfer/snapshot"
 )
 
 // A member that accepted connections earlier would delay its share of every client's calls.
@@ -165,20 +163,4 @@ func TestTrustDiskAppliesToOneRecovery(t *testing.T) {
 	requireTrustAfterReboot(false, "--trust-disk")
 	requireTrustAfterReboot(false)
 	requireTrustAfterReboot(true, "--trust-disk")
-}
-
-func TestStatusReportsARestoreUntilItIsComplete(t *testing.T) {
-	t.Parallel()
-	isReported := func(m *membertest.Member) bool {
-		return strings.Contains(clusterstatus.FormatTable(clusterstatus.Collect(t.Context(), http.DefaultClient, []string{m.ClientURL}), false), "--complete-restore")
-	}
-	original := membertest.StartCluster(t, 1)[0]
-	require.False(t, isReported(original))
-	restored := membertest.StartRestoredCluster(t, 1, snapshot.RestoreOptions{SnapshotPath: original.SaveBackup()})[0]
-	require.True(t, isReported(restored))
-	restored.Stop()
-	restored.Arguments = append(restored.Arguments, "--complete-restore")
-	restored.Start()
-	restored.WaitUntilReady()
-	require.Eventually(t, func() bool { return !isReported(restored) }, testTimeout, 20*time.Millisecond)
 }
