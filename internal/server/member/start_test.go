@@ -134,7 +134,7 @@ func TestTrustDiskAppliesToOneRecovery(t *testing.T) {
 	t.Parallel()
 	members := membertest.StartCluster(t, 2)
 	m, other := members[0], members[1]
-	usualArguments := slices.Clip(m.Arguments)
+	usualArguments := m.Arguments
 	// requireTrustAfterReboot reboots both machines, and starts only m.
 	requireTrustAfterReboot := func(isExpected bool, arguments ...string) {
 		t.Helper()
@@ -142,7 +142,7 @@ func TestTrustDiskAppliesToOneRecovery(t *testing.T) {
 			rebooted.Stop()
 			require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(rebooted.DataDirectory), "witness")))
 		}
-		m.Arguments = append(usualArguments, arguments...)
+		m.Arguments = slices.Concat(usualArguments, arguments)
 		m.Start()
 		var reason string
 		require.Eventually(t, func() bool {

@@ -30,7 +30,8 @@ func DiscardReload(ctx context.Context, cluster Cluster, output io.Writer, confi
 		return 0, err
 	} else if status.ReloadBaseRevision == 0 {
 		return ForcePromotion(ctx, cluster, output, confirm)
-	} else if confirm != nil {
+	}
+	if confirm != nil {
 		if err := confirm(); err != nil {
 			return 0, err
 		}
