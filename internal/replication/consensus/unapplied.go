@@ -12,6 +12,9 @@ import (
 // logPollInterval separates the checks for a committed entry that the leader's own log does not have yet.
 const logPollInterval = time.Millisecond
 
+// GetMaxProposedBytes returns the size of this member's requests above which further ones wait to be sent to the leader.
+func (n *Node) GetMaxProposedBytes() int64 { return int64(n.config.Limits.InFlightBytes) }
+
 // VisitUnappliedRequests passes to visit each request that this member, as the leader of term, has
 // committed and not applied. It may pass applied ones too. It does not wait for apply.
 func (n *Node) VisitUnappliedRequests(ctx context.Context, term uint64, visit func(data []byte)) error {

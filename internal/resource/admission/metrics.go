@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"sync"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -8,15 +10,8 @@ import (
 // RegisterMetrics exports the state of each resource's controller, and the queue of each class.
 func (s *Scheduler) RegisterMetrics(registerer prometheus.Registerer) {
 	factory := promauto.With(registerer)
-	withLock := func(getValueLocked func() float64) func() float64 {
-		return func() float64 {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			return getValueLocked()
-		}
-	}
 	addGauge := func(name, help string, labels prometheus.Labels, getValueLocked func() float64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_admission_" + name, Help: help, ConstLabels: labels}, withLock(getValueLocked))
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_admission_" + name, Help: help, ConstLabels: labels}, withLock(&s.mutex, getValueLocked))
 	}
 	for resource := range resourceCount {
 		bucket, labels := &s.buckets[resource], prometheus.Labels{"resource": resource.String()}
@@ -25,7 +20,7 @@ func (s *Scheduler) RegisterMetrics(registerer prometheus.Registerer) {
 		addGauge("target_delay_seconds", "Delay that bulk work may add to the baseline.", labels, func() float64 { return bucket.controller.target.Seconds() })
 		addGauge("baseline_delay_seconds", "Part of the delay that bulk work does not cause.", labels, func() float64 { return bucket.controller.baseline.Seconds() })
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: "levee_admission_used_total", Help: "CPU seconds, or bytes, charged to bulk work.", ConstLabels: labels},
-			withLock(func() float64 { return bucket.totalUsed }))
+			withLock(&s.mutex, func() float64 { return bucket.totalUsed }))
 	}
 	for class := range classCount {
 		for kind, waiting := range map[string]*flow{"step": s.stepFlows[class], "send": s.sendFlows[class]} {
@@ -34,4 +29,25 @@ func (s *Scheduler) RegisterMetrics(registerer prometheus.Registerer) {
 		}
 	}
 	addGauge("maintenance_backlog", "Backlog of the store's background work. From 1 on, that work no longer yields.", nil, func() float64 { return s.maintenanceBacklog })
+}
+
+// RegisterMetrics exports the state of the gate, with name as its label.
+func (g *Gate) RegisterMetrics(registerer prometheus.Registerer, name string) {
+	factory, labels := promauto.With(registerer), prometheus.Labels{"gate": name}
+	addGauge := func(name, help string, getValueLocked func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "levee_admission_" + name, Help: help, ConstLabels: labels}, withLock(&g.mutex, getValueLocked))
+	}
+	addGauge("queued_calls", "Calls that wait to start.", func() float64 { return float64(g.waiters.GetLength()) })
+	addGauge("window", "Cost of the calls that may be in progress.", func() float64 { return float64(g.window) })
+	addGauge("service_seconds", "Recent mean duration of a started call.", func() float64 { return g.meter.latency.Seconds() })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "levee_admission_refusals_total", Help: "Calls that could not meet their deadlines.", ConstLabels: labels},
+		withLock(&g.mutex, func() float64 { return float64(g.refusalCount) }))
+}
+
+func withLock(mutex *sync.Mutex, getValueLocked func() float64) func() float64 {
+	return func() float64 {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return getValueLocked()
+	}
 }

@@ -1,7 +1,10 @@
 package fairqueue
 
 // fifoNode serves its entries in the order of their arrival.
-type fifoNode[Value any] struct{ first, last *Entry[Value] }
+type fifoNode[Value any] struct {
+	first, last *Entry[Value]
+	totalCost   int64
+}
 
 func (n *fifoNode[Value]) pushEntry(entry *Entry[Value]) {
 	if entry.previous = n.last; n.last == nil {
@@ -10,7 +13,10 @@ func (n *fifoNode[Value]) pushEntry(entry *Entry[Value]) {
 		n.last.next = entry
 	}
 	n.last = entry
+	n.totalCost += entry.Cost
 }
+
+func (n *fifoNode[Value]) estimatePrecedingCost(*Entry[Value]) float64 { return float64(n.totalCost) }
 
 func (n *fifoNode[Value]) peekEntry() *Entry[Value] { return n.first }
 
@@ -26,4 +32,5 @@ func (n *fifoNode[Value]) removeEntry(entry *Entry[Value], _ bool) {
 		entry.next.previous = entry.previous
 	}
 	entry.previous, entry.next = nil, nil
+	n.totalCost -= entry.Cost
 }

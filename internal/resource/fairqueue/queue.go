@@ -41,12 +41,16 @@ type node[Value any] interface {
 	peekEntry() *Entry[Value]
 	// removeEntry takes the result of peekEntry if isServed, and otherwise any entry of the node.
 	removeEntry(entry *Entry[Value], isServed bool)
+	// estimatePrecedingCost returns the cost that the node would serve before added.
+	estimatePrecedingCost(added *Entry[Value]) float64
 }
 
 // Queue is a weighted fair queue. It keeps nothing for a tenant or a client without requests. It is not safe for concurrent use.
 type Queue[Value any] struct {
 	root       node[Value]
 	entryCount int
+	// probe saves EstimatePrecedingCost an allocation.
+	probe Entry[Value]
 }
 
 // NewQueue returns a queue in which the clients of a tenant have equal shares, and the requests of a client keep their order.
@@ -93,6 +97,13 @@ func (q *Queue[Value]) PushRequest(tenant Tenant, request Request, value Value) 
 	q.root.pushEntry(entry)
 	q.entryCount++
 	return entry
+}
+
+// EstimatePrecedingCost returns the cost that would be served before a new request of client. It assumes that the
+// waiting clients use their whole shares meanwhile, up to the cost of all entries.
+func (q *Queue[Value]) EstimatePrecedingCost(tenant Tenant, client budget.ClientID, cost int64) int64 {
+	q.probe = Entry[Value]{Request: Request{Client: client, Cost: cost}, Tenant: tenant}
+	return int64(q.root.estimatePrecedingCost(&q.probe))
 }
 
 // PeekEntry returns what PopEntry would, or nil if the queue is empty.

@@ -47,6 +47,11 @@ func (n *sweepNode[Value]) pushEntry(entry *Entry[Value]) {
 	n.entries = slices.Insert(n.entries, n.findIndex(entry), entry)
 }
 
+// estimatePrecedingCost assumes that added is the last entry of its sweep, and that all have its cost.
+func (n *sweepNode[Value]) estimatePrecedingCost(added *Entry[Value]) float64 {
+	return float64(len(n.entries)) * float64(added.Cost)
+}
+
 func (n *sweepNode[Value]) peekEntry() *Entry[Value] {
 	if len(n.entries) == 0 {
 		return nil

@@ -17,10 +17,15 @@ type weightedNode[ID comparable, Value any] struct {
 	// virtualTime is the finishTime with which the last entry was served.
 	virtualTime float64
 	turnCount   uint64
+	// totalCost is that of all entries, and totalWeight that of all children.
+	totalCost   int64
+	totalWeight float64
 }
 
 type child[Value any] struct {
 	node[Value]
+	// weight is that of the entry with which the child got its turn.
+	weight float64
 	// finishTime is the virtual time at which the next entry is due. turnIndex breaks ties.
 	finishTime float64
 	turnIndex  uint64
@@ -33,6 +38,7 @@ func newWeightedNode[ID comparable, Value any](classifyEntry func(*Entry[Value])
 
 func (n *weightedNode[ID, Value]) pushEntry(entry *Entry[Value]) {
 	id, _ := n.classifyEntry(entry)
+	n.totalCost += entry.Cost
 	if existing := n.children[id]; existing != nil {
 		existing.pushEntry(entry)
 		return
@@ -48,7 +54,16 @@ func (n *weightedNode[ID, Value]) assignTurn(waiting *child[Value]) {
 	next := waiting.peekEntry()
 	_, weight := n.classifyEntry(next)
 	n.turnCount++
+	n.totalWeight, waiting.weight = n.totalWeight+weight-waiting.weight, weight
 	waiting.finishTime, waiting.turnIndex = n.virtualTime+float64(next.Cost)/weight, n.turnCount
+}
+
+func (n *weightedNode[ID, Value]) estimatePrecedingCost(added *Entry[Value]) float64 {
+	id, weight := n.classifyEntry(added)
+	if owner := n.children[id]; owner != nil {
+		return min(max(owner.estimatePrecedingCost(added), float64(added.Cost))*n.totalWeight/owner.weight, float64(n.totalCost))
+	}
+	return min(float64(added.Cost)*n.totalWeight/weight, float64(n.totalCost))
 }
 
 func (n *weightedNode[ID, Value]) peekEntry() *Entry[Value] {
@@ -61,11 +76,13 @@ func (n *weightedNode[ID, Value]) peekEntry() *Entry[Value] {
 func (n *weightedNode[ID, Value]) removeEntry(entry *Entry[Value], isServed bool) {
 	id, _ := n.classifyEntry(entry)
 	owner := n.children[id]
+	n.totalCost -= entry.Cost
 	if owner.removeEntry(entry, isServed); isServed {
 		n.virtualTime = owner.finishTime
 	}
 	if owner.peekEntry() == nil {
 		delete(n.children, id)
+		n.totalWeight -= owner.weight
 		if heap.Remove(&n.order, owner.heapIndex); len(n.order) == 0 {
 			// This keeps the precision of virtualTime.
 			n.virtualTime = 0

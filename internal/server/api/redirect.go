@@ -165,6 +165,11 @@ func (s *Server) redirectUnless(caller Caller, waitForMember func(context.Contex
 // redirectCall precedes every call. While the member is delayed, the result decides on the request when it is received.
 func (s *Server) redirectCall(fullName string, stream Stream) (Stream, error) {
 	switch isRenewal := fullName == pb.Lease_LeaseKeepAlive_FullMethodName; {
+	case s.Executor.IsLagging(stream.Context()) && isRedirectable(fullName) && isClientV3(stream):
+		return redirectingStream{Stream: stream, waitForMember: func() error {
+			s.metrics.redirections.Inc()
+			return errRedirected
+		}}, nil
 	case !s.redirection.isDelayed.Load():
 	case isPatroniCall(stream):
 		// This includes serializable reads, from which Patroni would take an old leader key. It needs the member list to move.

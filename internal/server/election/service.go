@@ -34,6 +34,8 @@ func NewService(methods []api.Method) *Service {
 // GetMethods returns the RPCs of both services.
 func (s *Service) GetMethods() []api.Method {
 	short, waiting := s.methodsByName[pb.KV_Txn_FullMethodName].Method, s.methodsByName[pb.Watch_Watch_FullMethodName].Method
+	// The release of a lock is never refused for other writes.
+	short.CheckBacklog = nil
 	// Waiting calls take resident memory, so they cannot keep out the write that would end their wait.
 	waiting.Kind, waiting.IsPrepaid, waiting.Pools.Streams, waiting.Pools.IdleStreams = rpc.Unary, false, waiting.Pools.IdleStreams, nil
 	streaming := waiting

@@ -16,6 +16,7 @@ const (
 	listReportService leaderService = 2
 	hashReportService leaderService = 3
 	tokenService      leaderService = 5
+	backlogService    leaderService = 6
 )
 
 // leaderCallRouter lets several services share the node's one handler of leader calls.

@@ -251,9 +251,11 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		IsQuotaSuspended: func() bool { return applier.GetFollowStatus().ReloadBaseRevision > 0 },
 	})
 	leaderCalls := newLeaderCallRouter(m.node)
+	backlog := execute.NewBacklogMonitor(leaderCalls.getServiceNode(backlogService))
+	m.startTask(backlog.Run)
 	executor := execute.NewExecutor(execute.Options{
 		Node: m.node, Applier: applier, Store: store, Scheduler: m.scheduler, MaxKeyBytes: int(settings.MaxKeyBytes),
-		Space: spaceMonitor, Logger: m.logger,
+		Space: spaceMonitor, Backlog: backlog, MaxProposedBytes: m.node.GetMaxProposedBytes(), Logger: m.logger, Registerer: m.registry,
 		GetSmallestBudgetBytes: m.node.GetSmallestBudgetBytes,
 	})
 	m.startTask(func(ctx context.Context) { spaceMonitor.Run(ctx, executor.RaiseSpaceAlarm) })

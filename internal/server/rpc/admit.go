@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/base/socketio"
+	"levee.example/levee/internal/server/activity"
 	"levee.example/levee/internal/server/http2"
 	"levee.example/levee/internal/server/http2/grpccall"
 )
@@ -35,6 +36,15 @@ func (c *connection) admitStream(opened *http2.Stream) {
 	}
 	if c.divertCall(call, opened.GetID(), method) {
 		return
+	}
+	if method.CheckBacklog != nil {
+		if refusal := method.CheckBacklog(c.clientID, call.GetTimeout()); refusal != nil {
+			var record activity.Call
+			c.startCall(&record, method, call.GetMetadata)
+			call.Refuse(c.endCall(&record, method, refusal))
+			c.recordRefusal()
+			return
+		}
 	}
 	s := &Stream{connection: c, method: method, id: opened.GetID(), transport: call, openTime: c.server.getRunningTime()}
 	s.raiseProxiedWindows()

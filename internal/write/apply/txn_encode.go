@@ -21,6 +21,8 @@ type TxnSummary struct {
 	DeletedRanges      []mvcc.KeyRange
 	// PutIndexBytes bounds the index rows of the Puts, and those of their later deletion.
 	PutIndexBytes int64
+	// OperationCount is the number of compares, Puts and DeleteRanges.
+	OperationCount int
 	// maxEncodedSizeBytes is an upper bound for the size of the command.
 	maxEncodedSizeBytes int
 	role                TxnRole
@@ -34,6 +36,7 @@ func SummarizeTxn(request *pb.TxnRequest) TxnSummary {
 }
 
 func (s *TxnSummary) addTxn(request *pb.TxnRequest) {
+	s.OperationCount += len(request.GetCompare())
 	for _, compare := range request.GetCompare() {
 		s.maxEncodedSizeBytes += maxItemOverheadBytes + len(compare.Key) + len(compare.RangeEnd) + len(compare.GetValue())
 		// An equality test reads a value only if it has the size of the operand.
@@ -47,10 +50,12 @@ func (s *TxnSummary) addTxn(request *pb.TxnRequest) {
 			s.maxEncodedSizeBytes += maxItemOverheadBytes
 			switch typed := operation.Request.(type) {
 			case *pb.RequestOp_RequestPut:
+				s.OperationCount++
 				s.HasPut, s.LargestPutKeyBytes = true, max(s.LargestPutKeyBytes, len(typed.RequestPut.Key))
 				s.PutIndexBytes += 2 * mvcc.GetDeletionSizeBytes(typed.RequestPut.Key, mvcc.LeaseID(typed.RequestPut.Lease))
 				s.maxEncodedSizeBytes += len(typed.RequestPut.Key) + mvcc.GetMaxEncodedValueSizeBytes(len(typed.RequestPut.Value))
 			case *pb.RequestOp_RequestDeleteRange:
+				s.OperationCount++
 				s.HasDelete = true
 				s.maxEncodedSizeBytes += len(typed.RequestDeleteRange.Key) + len(typed.RequestDeleteRange.RangeEnd)
 				deleted := mvcc.NewKeyRange(typed.RequestDeleteRange.Key, typed.RequestDeleteRange.RangeEnd)

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/auth"
@@ -50,8 +51,13 @@ type Options struct {
 	// GetSmallestBudgetBytes returns the lowest memory budget of any member. If it is nil, only Store limits the keys.
 	GetSmallestBudgetBytes func() int64
 	// Space is nil if nothing limits the data.
-	Space  SpaceLimit
-	Logger *slog.Logger
+	Space SpaceLimit
+	// Backlog, if not nil, limits the unapplied writes.
+	Backlog *BacklogMonitor
+	// MaxProposedBytes, if not zero, is the size of the commands that Node replicates at one time.
+	MaxProposedBytes int64
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
 }
 
 // Executor runs the requests that this member receives. It is safe for concurrent use.
@@ -66,14 +72,19 @@ type Executor struct {
 	maxKeyBytes            int
 	scheduler              *admission.Scheduler
 	largeCompareSlots      fairqueue.PrioritySemaphores
-	// These two hold the estimated cost of the unapplied Txns; see proposeTxn.
-	unappliedCost, largeTxnSlot *fairqueue.Semaphore
-	rangeTxns                   *rangeTxnLimit
+	// writeGate holds the cost of the unapplied Txns, and largeTxnGate the one whose cost is unknown.
+	writeGate, largeTxnGate *admission.Gate
+	backlog                 *BacklogMonitor
+	abandonedWrites         abandonedWrites
 }
 
 // NewExecutor returns an Executor.
 func NewExecutor(options Options) *Executor {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	writeGate := newWriteGate(options.Backlog, options.MaxProposedBytes)
+	largeTxnGate := admission.NewGate(admission.GateOptions{Window: 1})
+	writeGate.RegisterMetrics(options.Registerer, "write")
+	largeTxnGate.RegisterMetrics(options.Registerer, "large_txn")
 	return &Executor{
 		node:    options.Node,
 		applier: options.Applier,
@@ -85,9 +96,10 @@ func NewExecutor(options Options) *Executor {
 		maxKeyBytes:            cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),
 		scheduler:              cmp.Or(options.Scheduler, admission.NewScheduler(1)),
 		largeCompareSlots:      fairqueue.NewPrioritySemaphores(largeCompareSlotCount, fairqueue.NewSemaphore),
-		largeTxnSlot:           fairqueue.NewSemaphore(apply.MaxEstimatedCostBytes),
-		rangeTxns:              newRangeTxnLimit(),
-		unappliedCost:          fairqueue.NewSemaphore(maxUnappliedCostBytes),
+		writeGate:              writeGate,
+		largeTxnGate:           largeTxnGate,
+		backlog:                options.Backlog,
+		abandonedWrites:        abandonedWrites{node: options.Node, gate: writeGate},
 	}
 }
 

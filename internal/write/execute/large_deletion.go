@@ -19,6 +19,7 @@ import (
 
 const (
 	deletionBacklogPollInterval = 10 * time.Millisecond
+	expansionWaitTimeout        = 5 * time.Second
 	// maxRemovedKeyCount keys end a command that removes several leases, so that other commands wait only briefly for its apply.
 	maxRemovedKeyCount = 2048
 )
@@ -41,11 +42,11 @@ func (e *Executor) hasPutWithReusedLease(request *pb.TxnRequest) bool {
 	return slices.ContainsFunc(request.Success, usesReusedLease) || slices.ContainsFunc(request.Failure, usesReusedLease)
 }
 
-// waitForExpansion returns nil once isPending is false, or budget.ErrExhausted after txnQueueTimeout.
+// waitForExpansion returns nil once isPending is false, or budget.ErrExhausted after expansionWaitTimeout.
 func waitForExpansion(ctx context.Context, isPending func() bool) error {
 	for waitedTime := time.Duration(0); isPending(); waitedTime += deletionBacklogPollInterval {
-		if waitedTime >= txnQueueTimeout {
-			return fmt.Errorf("%w: waited %s for other large deletions", budget.ErrExhausted, txnQueueTimeout)
+		if waitedTime >= expansionWaitTimeout {
+			return fmt.Errorf("%w: waited %s for other large deletions", budget.ErrExhausted, expansionWaitTimeout)
 		}
 		if err := wait.SleepFor(ctx, deletionBacklogPollInterval); err != nil {
 			return err

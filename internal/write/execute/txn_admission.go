@@ -3,7 +3,6 @@ package execute
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
-	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/tenant"
 	"levee.example/levee/internal/write/apply"
@@ -19,73 +17,97 @@ import (
 
 // The costs are in the unit of apply.EstimateCostBytes.
 const (
-	// maxExemptCostBytes is about 25 keys. Such a Txn costs as much as a few Puts, and takes none of maxUnappliedCostBytes.
-	maxExemptCostBytes = 4 << 10
-	// maxUnappliedCostBytes limits the total cost of this member's unapplied Txns, without the one large Txn.
-	maxUnappliedCostBytes = 64 * apply.MaxEstimatedCostBytes
-	// txnQueueTimeout is how long a Txn waits for earlier ones before it is refused.
-	txnQueueTimeout = 5 * time.Second
+	// maxSmallReadCostBytes is about 25 keys. The latency of a Txn that reads no more shows how long small writes take.
+	maxSmallReadCostBytes = 4 << 10
+	// largeTxnCostBytes replaces an estimate that has reached its limit, and so is only a lower bound.
+	largeTxnCostBytes = 4096 * operationCostBytes
+	// commandBytesPerCostByte bytes of a command, which every member stores, cost one unit.
+	commandBytesPerCostByte = 4
 )
 
-var errTxnQueueTimeout = fmt.Errorf("%w: waited %s for other Txns that compare or delete ranges", budget.ErrExhausted, txnQueueTimeout)
+// CheckWriteBacklog refuses a write before it is read, if the waiting writes of its client would outlast
+// timeout, which is zero without a deadline. It does not block.
+func (e *Executor) CheckWriteBacklog(client budget.ClientID, timeout time.Duration) error {
+	return e.writeGate.CheckBacklog(client, timeout)
+}
+
+// IsLagging reports whether this member is too far behind a majority for a write or a linearizable read with the deadline of ctx.
+func (e *Executor) IsLagging(ctx context.Context) bool {
+	lag := e.backlog.getLag()
+	// A member that falls further behind needs longer than it last did.
+	return lag >= abandonmentDelay/2 && lag >= admission.GetTimeout(ctx)*3/4
+}
+
+type exemptionKey struct{}
+
+// ExemptFromQueue returns a context whose Txn is proposed before the waiting ones. It is for cheap writes that free resources.
+func ExemptFromQueue(ctx context.Context) context.Context {
+	return context.WithValue(ctx, exemptionKey{}, true)
+}
 
 // proposeTxn limits the work that this member queues for apply. Consensus limits only the
 // bytes of unapplied commands, and a short command can take seconds to apply.
-func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, command []byte, summary *apply.TxnSummary) (*apply.TxnResult, error) {
+func (e *Executor) proposeTxn(ctx context.Context, client budget.ClientID, command []byte, summary *apply.TxnSummary) (result *apply.TxnResult, err error) {
 	if summary.HasPut {
 		command = apply.AddQuotaCheck(command, tenant.GetQuotaCheck(ctx))
 	}
-	costBytes, err := e.estimateCostBytes(ctx, client, summary.UnboundedReads)
+	readCostBytes, err := e.estimateCostBytes(ctx, client, summary.UnboundedReads)
 	if err != nil {
 		return nil, err
 	}
-	admitAndPropose := func(proposalContext context.Context) (*apply.TxnResult, error) {
-		if costBytes < apply.MaxEstimatedCostBytes/2 && slices.ContainsFunc(summary.UnboundedReads, apply.UnboundedRead.IsRange) {
-			release, err := e.rangeTxns.admitTxn(ctx, client)
-			if err != nil {
-				return nil, err
+	startTime, proposalContext := time.Now(), ctx
+	if readCostBytes == apply.MaxEstimatedCostBytes {
+		call := admission.NewCall(ctx, client, 1)
+		if err := e.largeTxnGate.Wait(ctx, call); err != nil {
+			return nil, err
+		}
+		defer func() { e.largeTxnGate.Finish(call, admission.GetOutcome(err)) }()
+		if err := e.waitForLargeTxns(ctx, summary); err != nil {
+			return nil, err
+		}
+		// Cancellation does not remove a command from the log, so it must not admit the next large Txn.
+		readCostBytes, proposalContext = largeTxnCostBytes, context.WithoutCancel(ctx)
+	}
+	costBytes := readCostBytes + int64(summary.OperationCount*operationCostBytes+len(command)/commandBytesPerCostByte)
+	measureDeletion := func() (mvcc.DeletionSizes, error) { return e.measureRangeDeletion(ctx, client, summary.DeletedRanges) }
+	err = e.chargeAndPropose(ctx, getTxnCharge(command, summary), measureDeletion, func(charge capacity.Amounts) (err error) {
+		if ctx.Value(exemptionKey{}) == nil {
+			call := admission.NewCall(ctx, client, costBytes)
+			call.SizeBytes = int64(len(command))
+			if err := e.writeGate.Wait(ctx, call); err != nil {
+				return err
 			}
-			defer release()
-			proposalContext = context.WithoutCancel(proposalContext)
+			defer func() { e.finishWrite(call, err) }()
 		}
-		var result *apply.TxnResult
-		measureDeletion := func() (mvcc.DeletionSizes, error) { return e.measureRangeDeletion(ctx, client, summary.DeletedRanges) }
-		err := e.chargeAndPropose(ctx, getTxnCharge(command, summary), measureDeletion, func(charge capacity.Amounts) (err error) {
-			result, err = proposeWithOptions[*apply.TxnResult](proposalContext, e.node, command, consensus.ProposalOptions{Charge: charge})
-			return err
-		})
-		return result, err
+		result, err = proposeWithOptions[*apply.TxnResult](proposalContext, e.node, command, consensus.ProposalOptions{Charge: charge})
+		return err
+	})
+	if err == nil && readCostBytes <= maxSmallReadCostBytes {
+		e.scheduler.ObserveWriteLatency(time.Since(startTime))
 	}
-	if costBytes <= maxExemptCostBytes {
-		startTime := time.Now()
-		result, err := admitAndPropose(ctx)
-		if err == nil {
-			e.scheduler.ObserveWriteLatency(time.Since(startTime))
-		}
-		return result, err
-	}
-	// The estimate of a large Txn is only a lower bound.
-	capacity, isLarge := e.unappliedCost, costBytes == apply.MaxEstimatedCostBytes
-	if isLarge {
-		capacity = e.largeTxnSlot
-	}
-	if err := acquireApplyCapacity(ctx, capacity, fairqueue.Request{Client: client, Cost: costBytes}); err != nil {
-		return nil, err
-	}
-	defer capacity.Release(costBytes)
-	if isLarge && summary.HasDelete {
+	return result, err
+}
+
+func (e *Executor) waitForLargeTxns(ctx context.Context, summary *apply.TxnSummary) error {
+	if summary.HasDelete {
 		if err := e.waitForDeletionBacklog(ctx); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	if isLarge {
-		// The preceding large Txn can have timed out while it was being applied.
-		if err := e.node.WaitLinearizable(ctx); err != nil {
-			return nil, err
-		}
+	// The preceding large Txn can have timed out while it was being applied.
+	return e.node.WaitLinearizable(ctx)
+}
+
+// finishWrite follows a proposal that has returned err.
+func (e *Executor) finishWrite(call *admission.Call, err error) {
+	switch {
+	case err == nil:
+		finishAppliedWrite(e.writeGate, call, e.backlog.getBacklog())
+	case errors.Is(err, consensus.ErrTimeout):
+		e.abandonedWrites.addCall(call)
+	default:
+		e.writeGate.Finish(call, admission.Unserved)
 	}
-	// Cancellation does not remove a command from the log, so it must not release the capacity.
-	return admitAndPropose(context.WithoutCancel(ctx))
 }
 
 func getTxnCharge(command []byte, summary *apply.TxnSummary) (charge capacity.Amounts) {
@@ -112,13 +134,4 @@ func (e *Executor) estimateCostBytes(ctx context.Context, client budget.ClientID
 		return apply.MaxEstimatedCostBytes, nil
 	}
 	return costBytes, err
-}
-
-func acquireApplyCapacity(ctx context.Context, capacity *fairqueue.Semaphore, request fairqueue.Request) error {
-	queueContext, cancel := context.WithTimeout(ctx, txnQueueTimeout)
-	defer cancel()
-	if err := capacity.Acquire(queueContext, request); err == nil || ctx.Err() != nil {
-		return err
-	}
-	return errTxnQueueTimeout
 }

@@ -2,7 +2,9 @@ package execute_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,7 +16,6 @@ import (
 
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
-	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/apply/applytest"
 	"levee.example/levee/internal/write/execute"
 )
@@ -31,14 +32,25 @@ type blockingNode struct {
 
 func (n *blockingNode) ProposeWithOptions(ctx context.Context, command []byte, _ consensus.ProposalOptions) (any, error) {
 	if n.proposalCount.Add(1) <= n.blockedCount {
-		n.blocked <- struct{}{}
+		select {
+		case n.blocked <- struct{}{}:
+		case <-ctx.Done():
+		}
 		select {
 		case <-n.resumed:
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil, fmt.Errorf("%w: %w", consensus.ErrTimeout, ctx.Err())
 		}
 	}
 	return n.Propose(ctx, command)
+}
+
+// WaitLinearizable waits for the blocked proposals.
+func (n *blockingNode) WaitLinearizable(context.Context) error {
+	if n.proposalCount.Load() > 0 {
+		<-n.resumed
+	}
+	return nil
 }
 
 func (n *blockingNode) executeTxn(ctx context.Context, request *pb.TxnRequest) error {
@@ -56,7 +68,12 @@ func startBlockedTxns(t *testing.T, m *applytest.Member, request *pb.TxnRequest,
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	for range count {
-		n.calls.Go(func() error { return n.executeTxn(ctx, request) })
+		n.calls.Go(func() error {
+			if err := n.executeTxn(ctx, request); !errors.Is(err, context.Canceled) {
+				return err
+			}
+			return nil
+		})
 		<-n.blocked
 	}
 	return n
@@ -66,7 +83,10 @@ func (n *blockingNode) requireQueued(t *testing.T, request *pb.TxnRequest) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	require.ErrorIs(t, n.executeTxn(ctx, request), context.DeadlineExceeded)
+	proposalCount := n.proposalCount.Load()
+	err := n.executeTxn(ctx, request)
+	require.True(t, errors.Is(err, context.DeadlineExceeded) || errors.Is(err, budget.ErrExhausted), "error %v", err)
+	require.Equal(t, proposalCount, n.proposalCount.Load())
 }
 
 func (n *blockingNode) resumeProposals(t *testing.T) {
@@ -111,7 +131,6 @@ func TestOnlyOneLargeTxnIsUnapplied(t *testing.T) {
 	node.requireQueued(t, newConditionalPut("value", "", pb.Compare_VALUE))
 	node.requireQueued(t, applytest.NewTxn(applytest.NewDelete("many/", "many0")))
 	node.requireQueued(t, applytest.NewTxn(applytest.NewDelete("deleted/", "deleted0")))
-	require.ErrorIs(t, node.executeTxn(t.Context(), largeTxn), budget.ErrExhausted)
 
 	require.NoError(t, node.executeTxn(t.Context(), newConditionalPut("few/", "few0", pb.Compare_VERSION)))
 	require.NoError(t, node.executeTxn(t.Context(), applytest.NewTxn(applytest.NewDelete("few/", "few0"))))
@@ -119,19 +138,47 @@ func TestOnlyOneLargeTxnIsUnapplied(t *testing.T) {
 	require.NoError(t, node.executeTxn(t.Context(), largeTxn))
 }
 
-func TestTotalCostOfUnappliedTxnsIsLimited(t *testing.T) {
+func TestUnappliedTxnsAreLimitedAfterTheirCallersHaveLeft(t *testing.T) {
 	t.Parallel()
-	m := applytest.NewMember(t)
-	putKeys(m, "key/", 1000)
-	request := newConditionalPut("key/", "key0", pb.Compare_VERSION)
-	costBytes, err := apply.EstimateCostBytes(m.Store, apply.SummarizeTxn(request).UnboundedReads)
-	require.NoError(t, err)
-	require.Less(t, costBytes, int64(apply.MaxEstimatedCostBytes))
-	node := startBlockedTxns(t, m, request, execute.MaxUnappliedCostBytes/costBytes)
-	node.requireQueued(t, request)
-	require.NoError(t, node.executeTxn(t.Context(), newConditionalPut("key/", "key/0010", pb.Compare_VERSION)))
-	node.resumeProposals(t)
-	require.NoError(t, node.executeTxn(t.Context(), request))
+	for name, load := range map[string]struct {
+		request      *pb.TxnRequest
+		minCostBytes int64
+	}{
+		"Puts":          {applytest.NewTxn(applytest.NewPut("a", ""), applytest.NewPut("b", "")), 2 * execute.OperationCostBytes},
+		"range compare": {newConditionalPut("key/", "key0", pb.Compare_VERSION), 1000 * 128},
+		// Unapplied Puts can fill a range that was empty when its cost was estimated.
+		"deletion of an empty range": {applytest.NewTxn(applytest.NewDelete("empty/", "empty0")), 2 * execute.OperationCostBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := applytest.NewMember(t)
+			putKeys(m, "key/", 1000)
+			node := startBlockedTxns(t, m, load.request, 0)
+			node.blockedCount = math.MaxInt64
+			for isProposed := true; isProposed; {
+				require.LessOrEqual(t, node.proposalCount.Load(), execute.InitialWindow/load.minCostBytes+1)
+				isProposed = node.proposeAndCancel(load.request)
+			}
+			require.Greater(t, node.proposalCount.Load(), execute.InitialWindow/load.minCostBytes/2)
+			node.blockedCount = 0
+			require.NoError(t, node.executeTxn(execute.ExemptFromQueue(t.Context()), applytest.NewTxn(applytest.NewDelete("lock", ""))))
+			node.resumeProposals(t)
+			require.NoError(t, node.executeTxn(t.Context(), load.request))
+		})
+	}
+}
+
+// proposeAndCancel reports false if request is not proposed within a second.
+func (n *blockingNode) proposeAndCancel(request *pb.TxnRequest) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	go func() {
+		select {
+		case <-n.blocked:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return errors.Is(n.executeTxn(ctx, request), consensus.ErrTimeout)
 }
 
 func TestRangeCompareExaminesEveryKeyAcrossSteps(t *testing.T) {
