@@ -21,6 +21,8 @@ Every list, event and write result is verified. The exit status is non-zero for 
 invalid run: a wrong answer, an OOM kill, a leader change, over 0.1% failed writes,
 a write p99 over 1 s or a watch lag p99 over 2 s.
 
+Each report begins with Markdown tables of where the time went.
+
 Names select storms of the set, and "all" selects every one. Flags override their
 parameters. A table of their times and bounds ends the output. The names are:
   ` + strings.Join(storm.GetStormNames(), ", ") + `
@@ -31,6 +33,7 @@ The server command is the levee binary beside this one or on PATH, unless anothe
 follows "--". The default scale needs about 32 cores and 40 GB of disk.`,
 		Example: `  levee-bench storm --scale 0.05
   levee-bench storm production
+  levee-bench storm namespaces --disk-rate 125MiB --disk-operations 3000
   levee-bench storm all --scale 0.1 --memory-limit 512MiB
   levee-bench storm --page-size 10000 --arrival-spread 30s --json
   levee-bench storm --lists-only --memory-limit 20GiB -- env GOGC=400 etcd --quota-backend-bytes=17179869184`,

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"levee.example/levee/internal/bench/peerproxy"
 	"levee.example/levee/internal/bench/storm"
 	"levee.example/levee/internal/bench/workload"
 	"levee.example/levee/internal/tools/localcluster"
@@ -53,8 +54,10 @@ func addStormFlags(command *cobra.Command) *stormFlags {
 	flags.IntVar(&traffic.ControllersPerProcess, "controllers-per-process", 0, "most controllers in one process; 0 for no limit")
 	flags.IntVar(&f.options.LearnerCount, "learners", 0, "learners to start, which serve the controllers")
 	flags.Float64Var(&f.options.Cluster.CPULimitCores, "member-cores", 0, "CPU quota of each member; 0 for none")
+	flags.Float64Var(&options.SlowFollowerCores, "slow-follower-cores", 0, "CPU quota of one follower after the load; 0 for none")
 	flags.Var(sizeFlag[int]{&options.DiskBytesPerSecond}, "disk-rate", "bytes per second that each member may read and write together after the load; 0 for no limit")
 	flags.IntVar(&options.DiskOperationsPerSecond, "disk-operations", 0, "limit on each member's reads, and on its writes, per second; 0 for none")
+	flags.Var(&options.RoundTrips, "round-trips", peerproxy.TopologyUsage)
 	flags.Var(sizeFlag[int]{&options.LinkBytesPerSecond}, "link-rate", "bytes per second of each member's link, for the bound; it limits nothing")
 	flags.BoolVar(&f.measuresRoofline, "roofline", false, "also run each storm on the roofline server, for the bound (default: true for named storms on one machine)")
 	flags.Var(sizeFlag[int64]{&f.quotaBytes}, "quota", "--quota-backend-bytes of every member")
@@ -71,6 +74,8 @@ func addStormFlags(command *cobra.Command) *stormFlags {
 	addCertificateFlags(flags, &f.options.Certificate)
 	flags.StringSliceVar(&f.options.ControllerEndpoints, "controller-endpoints", nil, "members that serve the controllers, such as read replicas (default: --endpoints)")
 	flags.DurationVar(&traffic.ReadProbeInterval, "read-probe-interval", 0, "pause between linearizable reads of the newest write from each member that serves controllers; 0 for none")
+	flags.BoolVar(&traffic.UsesKubernetesWrites, "kubernetes-writes", false, "every write is a compare-and-swap that is repeated after a conflict, and a read precedes each object write")
+	flags.DurationVar(&traffic.ConsistentReadInterval, "consistent-read-interval", 0, "time between kube-apiserver's consistent reads from each stock watcher and controller; 0 for none")
 	flags.StringVar(&f.listenAddress, "listen", "", "HOST:PORT at which \"levee-bench join\" processes connect to run the controllers")
 	flags.IntVar(&options.RemoteProcessCount, "client-processes", 1, "processes that must join at --listen to run the controllers")
 	flags.IntVar(&options.RemoteWatcherProcessCount, "watcher-processes", 0, "processes that must join there with --role watchers; with 0, this machine runs the watchers")

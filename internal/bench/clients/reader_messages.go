@@ -39,8 +39,8 @@ type ReaderUpdate struct {
 	LastListTime time.Duration
 	// CurrentCount of them have reached the required revision with all their watches.
 	CurrentCount int
-	// RecoveryDurations holds the time from a controller's arrival to the first poll that found it current.
-	RecoveryDurations []time.Duration
+	// Members is indexed like the readers' endpoints. A further, last element has the calls to any other address.
+	Members []MemberCalls
 	// ListedBytes counts the keys and values of all lists, failed ones too.
 	ListedBytes int64
 	// ResynchronizationCount is the number of compacted checkpoints and watches that requested their difference.
@@ -60,7 +60,12 @@ func (u *ReaderUpdate) addUpdate(other ReaderUpdate) {
 	u.ListedCount += other.ListedCount
 	u.LastListTime = max(u.LastListTime, other.LastListTime)
 	u.CurrentCount += other.CurrentCount
-	u.RecoveryDurations = append(u.RecoveryDurations, other.RecoveryDurations...)
+	for index, calls := range other.Members {
+		if index == len(u.Members) {
+			u.Members = append(u.Members, MemberCalls{})
+		}
+		u.Members[index].addCalls(calls)
+	}
 	u.ResynchronizationCount += other.ResynchronizationCount
 	u.ListedBytes += other.ListedBytes
 	u.ListWireBytes += other.ListWireBytes
@@ -74,8 +79,9 @@ func (u *ReaderUpdate) addUpdate(other ReaderUpdate) {
 
 // ReaderResult holds the records of a group of readers.
 type ReaderResult struct {
-	Lists   []history.List
-	Watches []history.Watch
+	Lists           []history.List
+	Watches         []history.Watch
+	ConsistentReads []TimedRead
 	// RelistCount is the number of watches that compaction ended.
 	RelistCount int
 	// LagBySecond[i] holds the lag, in microseconds, of the events whose values
@@ -87,19 +93,25 @@ type ReaderResult struct {
 func (r *ReaderResult) addResult(other ReaderResult) {
 	r.Lists = append(r.Lists, other.Lists...)
 	r.Watches = append(r.Watches, other.Watches...)
+	r.ConsistentReads = append(r.ConsistentReads, other.ConsistentReads...)
 	r.RelistCount += other.RelistCount
 	r.Problems.AddProblems(other.Problems)
 	if r.LagBySecond == nil {
 		r.LagBySecond = map[int]*hdrhistogram.Snapshot{}
 	}
 	for second, snapshot := range other.LagBySecond {
-		if earlier := r.LagBySecond[second]; earlier != nil {
-			merged := hdrhistogram.Import(earlier)
-			merged.Merge(hdrhistogram.Import(snapshot))
-			snapshot = merged.Export()
-		}
-		r.LagBySecond[second] = snapshot
+		r.LagBySecond[second] = mergeSnapshots(r.LagBySecond[second], snapshot)
 	}
+}
+
+// mergeSnapshots accepts a nil earlier.
+func mergeSnapshots(earlier, added *hdrhistogram.Snapshot) *hdrhistogram.Snapshot {
+	if earlier == nil {
+		return added
+	}
+	merged := hdrhistogram.Import(earlier)
+	merged.Merge(hdrhistogram.Import(added))
+	return merged.Export()
 }
 
 // NewLatencyHistogram returns a histogram of microseconds, with an error of at most 1%.

@@ -165,6 +165,10 @@ func (s *RemoteService) FinishReaders(_ None, result *ReaderResult) error {
 	for i := range result.Lists {
 		result.Lists[i].StartTime = computeEarliestCoordinatorTime(s.clockSamples, result.Lists[i].StartTime)
 	}
+	for i := range result.ConsistentReads {
+		record := &result.ConsistentReads[i].Record
+		record.StartTime = computeEarliestCoordinatorTime(s.clockSamples, record.StartTime)
+	}
 	s.isFinished.Store(true)
 	return nil
 }

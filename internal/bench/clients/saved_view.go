@@ -99,7 +99,7 @@ func (v *digestView) Apply(event *mvccpb.Event) (err error) {
 			return err
 		}
 	} else {
-		v.reader.group.listedBytes.Add(int64(len(event.Kv.Key) + len(event.Kv.Value)))
+		v.reader.listedBytes.Add(int64(len(event.Kv.Key) + len(event.Kv.Value)))
 	}
 	var digest uint64
 	if event.Type == mvccpb.Event_PUT {

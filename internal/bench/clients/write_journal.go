@@ -26,7 +26,7 @@ type WriterPoll struct {
 type WriterUpdate struct {
 	Writes        []history.Write
 	OfferedWrites []OfferedWrite
-	ProbeReads    []ProbeRead
+	PointReads    []TimedRead
 	// Renewals holds the acknowledged lease renewals. ExpiredLeaseCount others found their lease expired.
 	Renewals          []OfferedWrite
 	ExpiredLeaseCount int
@@ -146,10 +146,10 @@ func (j *writeJournal) addRenewal(renewal OfferedWrite) {
 	j.update.Renewals = append(j.update.Renewals, renewal)
 }
 
-func (j *writeJournal) addProbeRead(read ProbeRead) {
+func (j *writeJournal) addPointRead(read TimedRead) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	j.update.ProbeReads = append(j.update.ProbeReads, read)
+	j.update.PointReads = append(j.update.PointReads, read)
 }
 
 // findUnacknowledgedRevisions returns, in order, the revisions in (after, through]

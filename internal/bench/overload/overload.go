@@ -58,6 +58,7 @@ func RunCases(ctx context.Context, options Options) (*Report, error) {
 	if len(report.Clusters) == 0 && report.Random == nil {
 		return nil, err
 	}
+	report.LacksMemoryLimit = report.LacksMemoryLimit || report.Random != nil && !report.Random.hasMemoryLimit
 	report.IsValid = err == nil && len(report.GetFailedConditions()) == 0
 	return report, err
 }

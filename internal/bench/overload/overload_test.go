@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -149,4 +150,14 @@ func TestEachConditionCanFail(t *testing.T) {
 func TestUnknownCaseIsRefused(t *testing.T) {
 	_, err := SelectCases(GetCases(1, budgetBytes), []string{"slow-disk", "slow"})
 	require.ErrorContains(t, err, `case ("slow") must be one of`)
+}
+
+func TestRunWithoutAMemoryLimitHasNoMemoryVerdict(t *testing.T) {
+	for _, limitBytes := range []int64{0, 100} {
+		report := &Report{BudgetBytes: 100, IsValid: true}
+		report.addCluster(&storm.Report{MemoryLimitBytes: limitBytes, MemoryPeaks: []storm.MemoryPeak{{TotalBytes: 10}}}, nil, nil)
+		for _, verdict := range []string{"no OOM kill", "non-reclaimable memory at most", "VALID\n"} {
+			require.Equal(t, limitBytes > 0, strings.Contains(report.FormatTable(), verdict), verdict)
+		}
+	}
 }

@@ -33,6 +33,8 @@ type RandomResult struct {
 	LastRoundIndex  int              `json:"last_round"`
 	Counters        map[string]int64 `json:"counters"`
 	Conditions      []Condition      `json:"conditions"`
+
+	hasMemoryLimit bool
 }
 
 // roundResult holds the measurements of one round, or the worst of several.
@@ -53,7 +55,7 @@ func (r *roundResult) addCounters(counters map[string]int64) {
 func (r *roundResult) evaluateConditions(budgetBytes int64) []Condition {
 	maxUnaccountedBytes := budgetBytes*maxUnaccountedPercent/100 + runtimeBaseBytes
 	return []Condition{
-		newErrorCondition("no OOM kill or exit", r.exitErr, ""),
+		newErrorCondition("no member exits", r.exitErr, ""),
 		newMemoryCondition([]storm.MemoryPeak{r.memory.peak}, budgetBytes),
 		newCondition(fmt.Sprintf("live memory at most %d MiB above accounted", maxUnaccountedBytes>>20), r.memory.unaccountedBytes <= maxUnaccountedBytes,
 			"%d MiB above; peaks of %d MiB accounted, %d live", r.memory.unaccountedBytes>>20, r.memory.accountedBytes>>20, r.memory.liveBytes>>20),
@@ -118,6 +120,8 @@ func runRandomCase(ctx context.Context, options Options) (_ *RandomResult, err e
 		result.Conditions = append(result.Conditions, condition)
 	}
 	result.Conditions = append(result.Conditions, newSpeedCondition("the members report accounted memory", total.memory.accountedBytes > 0, "%s", accountedMetric))
+	result.hasMemoryLimit = run.cluster.HasCgroups()
+	result.Conditions = omitUnprovenConditions(result.Conditions, result.hasMemoryLimit)
 	return result, nil
 }
 

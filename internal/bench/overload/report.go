@@ -28,6 +28,8 @@ type Condition struct {
 	Detail string `json:"detail"`
 	// DependsOnSpeed is set if a slow or busy machine can miss the condition.
 	DependsOnSpeed bool `json:"depends_on_speed"`
+	// needsMemoryLimit is set if a member that no cgroup limits can miss the condition, but cannot show that it holds.
+	needsMemoryLimit bool
 }
 
 // LoadResult is what one load did.
@@ -113,6 +115,18 @@ func newErrorCondition(name string, err error, detail string) Condition {
 	return newCondition(name, err == nil, "%s", detail)
 }
 
+func (c Condition) withMemoryLimitNeeded() Condition {
+	c.needsMemoryLimit = true
+	return c
+}
+
+// omitUnprovenConditions returns the conditions that a run with or without a memory limit can judge.
+func omitUnprovenConditions(conditions []Condition, hasMemoryLimit bool) []Condition {
+	return slices.DeleteFunc(conditions, func(condition Condition) bool {
+		return condition.needsMemoryLimit && condition.IsMet && !hasMemoryLimit
+	})
+}
+
 func newMemoryCondition(peaks []storm.MemoryPeak, budgetBytes int64) Condition {
 	var peak storm.MemoryPeak
 	for _, candidate := range peaks {
@@ -122,7 +136,7 @@ func newMemoryCondition(peaks []storm.MemoryPeak, budgetBytes int64) Condition {
 	}
 	return newCondition(fmt.Sprintf("non-reclaimable memory at most %d%%", maxMemoryPercent), peak.TotalBytes*100 <= budgetBytes*maxMemoryPercent,
 		"%.1f%%: %d MiB anonymous, %d socket, %d dirty, %d kernel", 100*float64(peak.TotalBytes)/float64(budgetBytes),
-		peak.AnonymousBytes>>20, peak.SocketBytes>>20, peak.DirtyBytes>>20, peak.KernelBytes>>20)
+		peak.AnonymousBytes>>20, peak.SocketBytes>>20, peak.DirtyBytes>>20, peak.KernelBytes>>20).withMemoryLimitNeeded()
 }
 
 // evaluateConditions takes the phases of the normal traffic, by name.
@@ -182,19 +196,24 @@ type ClusterResult struct {
 
 // Report is the result of a run.
 type Report struct {
-	IsValid     bool            `json:"valid"`
-	BudgetBytes int64           `json:"budget_bytes"`
-	Clusters    []ClusterResult `json:"clusters"`
-	Random      *RandomResult   `json:"random,omitempty"`
+	IsValid bool `json:"valid"`
+	// LacksMemoryLimit is set if no cgroup limited the members. The conditions on their memory then appear only if they failed.
+	LacksMemoryLimit bool            `json:"lacks_memory_limit"`
+	BudgetBytes      int64           `json:"budget_bytes"`
+	Clusters         []ClusterResult `json:"clusters"`
+	Random           *RandomResult   `json:"random,omitempty"`
 }
 
 func (r *Report) addCluster(run *storm.Report, cases []*CaseResult, idleErr error) {
+	hasMemoryLimit := run.MemoryLimitBytes > 0
+	r.LacksMemoryLimit = r.LacksMemoryLimit || !hasMemoryLimit
 	phases := map[string]storm.Phase{}
 	for _, phase := range run.Phases {
 		phases[phase.Name] = phase
 	}
 	for _, result := range cases {
 		result.evaluateConditions(phases, r.BudgetBytes)
+		result.Conditions = omitUnprovenConditions(result.Conditions, hasMemoryLimit)
 	}
 	var evictedCount int
 	for message, count := range run.ErrorCounts {
@@ -203,19 +222,17 @@ func (r *Report) addCluster(run *storm.Report, cases []*CaseResult, idleErr erro
 			evictedCount += count
 		}
 	}
-	enforcement, verified := "enforced by cgroups", run.Verified
-	if run.MemoryLimitBytes == 0 {
-		enforcement = "without cgroups, so only anonymous memory was measured"
-	}
-	r.Clusters = append(r.Clusters, ClusterResult{Cases: cases, Traffic: run, Conditions: []Condition{
-		newCondition("no OOM kill", run.OOMKillCount == 0, "%d, %s", run.OOMKillCount, enforcement),
+	verified := run.Verified
+	conditions := []Condition{
+		newCondition("no OOM kill", run.OOMKillCount == 0, "%d", run.OOMKillCount).withMemoryLimitNeeded(),
 		newMemoryCondition(run.MemoryPeaks, r.BudgetBytes),
 		newCondition("no wrong answer", len(run.WrongAnswers) == 0 && verified.WriteCount > 0, "verified %d writes, %d lists with %d keys, %d watches with %d events%s",
 			verified.WriteCount, verified.ListCount, verified.KeyValueCount, verified.WatchCount, verified.EventCount, strings.Join(append([]string{""}, run.WrongAnswers...), "; ")),
 		newSpeedCondition("watchers that keep up are never evicted", evictedCount == 0, "%d evictions among %d watchers", evictedCount, run.Traffic.WatcherCount),
 		newErrorCondition("every reservation is released", idleErr, "all pools are empty"),
 		newCondition("the run completes", run.IsValid, "%s", strings.Join(run.InvalidReasons, "; ")),
-	}})
+	}
+	r.Clusters = append(r.Clusters, ClusterResult{Cases: cases, Traffic: run, Conditions: omitUnprovenConditions(conditions, hasMemoryLimit)})
 }
 
 // GetFailedConditions returns the conditions that are not met, with their case in the name.

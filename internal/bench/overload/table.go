@@ -91,7 +91,9 @@ func (r *Report) FormatTable() string {
 	for _, condition := range r.GetFailedConditions() {
 		t.addLine("INVALID: %s: %s", condition.Name, condition.Detail)
 	}
-	if r.IsValid {
+	if r.IsValid && r.LacksMemoryLimit {
+		t.addLine("VALID, but memory was not judged: the members had no limit")
+	} else if r.IsValid {
 		t.addLine("VALID")
 	}
 	return t.text.String()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/bench/history"
+	"levee.example/levee/internal/bench/peerproxy"
 	"levee.example/levee/internal/bench/workload"
 	"levee.example/levee/internal/tools/localcluster"
 )
@@ -33,6 +34,9 @@ type Bound struct {
 	Name    BoundName `json:"name"`
 	// TermSeconds lacks the disk and the link unless their rates are known, and the roofline unless it was measured.
 	TermSeconds map[BoundName]float64 `json:"terms"`
+	// DiskBytes is the most that a member must read, and LinkBytes what all members must send of the lists.
+	DiskBytes float64 `json:"disk_bytes"`
+	LinkBytes float64 `json:"link_bytes"`
 }
 
 func (b *Bound) addTerm(name BoundName, seconds float64) {
@@ -70,7 +74,7 @@ func (b Bound) String() string {
 }
 
 // newRooflineOptions returns the same clients' storm on the roofline server, which has the
-// CPU quota of all members together, and no fault, disk limit or history to wait for.
+// CPU quota of all members together, and no fault, slow follower, disk limit or history to wait for.
 func (o StormOptions) newRooflineOptions() StormOptions {
 	// The server holds about 3 times the data. The limit ends a storm whose events would exhaust the machine.
 	const baseMemoryBytes, memoryBytesPerDataByte = 4 << 30, 6
@@ -81,8 +85,8 @@ func (o StormOptions) newRooflineOptions() StormOptions {
 		UsesTLS:          o.Cluster.UsesTLS,
 	}
 	o.Name += " on the roofline server"
-	o.Fault, o.EndsAfterLists, o.RepeatCount, o.FollowerStopDuration = FaultNone, false, 0, 0
-	o.DiskBytesPerSecond, o.DiskOperationsPerSecond, o.LearnerCount, o.StalledWatcherCount = 0, 0, 0, 0
+	o.Fault, o.EndsAfterLists, o.RepeatCount, o.FollowerStopDuration, o.RoundTrips = FaultNone, false, 0, 0, peerproxy.Topology{}
+	o.DiskBytesPerSecond, o.DiskOperationsPerSecond, o.SlowFollowerCores, o.LearnerCount, o.StalledWatcherCount = 0, 0, 0, 0, 0
 	const warmUp = 3 * time.Second
 	o.Traffic.WarmUp, o.SharedWarmUp = min(o.Traffic.WarmUp, warmUp), min(o.SharedWarmUp, warmUp)
 	return o
@@ -137,8 +141,11 @@ func (o StormOptions) computeBound(valueSizes []int32, memberCount int, wireFrac
 		storedBytes = max(storedBytes, sumUnionBytes(keyRanges, valueSizes)/traffic.CompressionRatio)
 	}
 	// Data that fits a member's memory need not be read at all.
-	if spareBytesPerSecond := float64(o.DiskBytesPerSecond) - logBytesPerSecond; spareBytesPerSecond > 0 && storedBytes > float64(o.Cluster.MemoryLimitBytes) {
-		bound.addTerm(BoundDisk, storedBytes/spareBytesPerSecond)
+	if storedBytes > float64(o.Cluster.MemoryLimitBytes) {
+		bound.DiskBytes = storedBytes
+	}
+	if spareBytesPerSecond := float64(o.DiskBytesPerSecond) - logBytesPerSecond; spareBytesPerSecond > 0 {
+		bound.addTerm(BoundDisk, bound.DiskBytes/spareBytesPerSecond)
 	}
 
 	// Unless they serve only the controllers, the members together send the log to each follower, and the events to the long-lived watchers.
@@ -146,8 +153,8 @@ func (o StormOptions) computeBound(valueSizes []int32, memberCount int, wireFrac
 	if len(o.ControllerEndpoints) == 0 && (o.LearnerCount == 0 || len(o.Endpoints) > 0) {
 		spareBytesPerSecond -= float64(memberCount-1)*logBytesPerSecond + traffic.GetWatcherBytesPerSecond()
 	}
-	if spareBytesPerSecond > 0 {
-		bound.addTerm(BoundLink, wireFraction*listedBytes/spareBytesPerSecond)
+	if bound.LinkBytes = wireFraction * listedBytes; spareBytesPerSecond > 0 {
+		bound.addTerm(BoundLink, bound.LinkBytes/spareBytesPerSecond)
 	}
 	return bound
 }

@@ -26,12 +26,15 @@ func (r *Report) FormatDiagnosis() string {
 	if counters := result.MemberCounters; counters != (MemberCounters{}) {
 		addLine(" members: %s", counters)
 	}
+	if reads := storm.ConsistentReadLatency; reads.Count > 0 {
+		addLine(" consistent reads: p50/p99 ms %.0f/%.0f, %d of %d failed", reads.P50Milliseconds, reads.P99Milliseconds, storm.FailedConsistentReadCount, reads.Count)
+	}
 	if len(result.Tenants) > 0 {
 		addLine(" tenants: %s", formatTenants(result.Tenants))
 	}
 	addLine(" %d restarted lists, %d relists, longest write gap %.2f s", result.RestartedListCount, r.RelistCount, storm.LongestWriteGapSeconds)
 	if r.IsValid {
-		addLine(" VALID")
+		addLine(" VALID%s", r.formatMemoryCaveat())
 	} else {
 		addLine(" INVALID: %.300s", strings.Join(r.InvalidReasons, "; "))
 	}

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"levee.example/levee/internal/bench/peerproxy"
@@ -47,27 +45,19 @@ func (o StormOptions) validateFault() error {
 }
 
 type faultInjector struct {
-	// network is nil unless the fault is a partition: the proxies cost CPU time.
+	// network is nil unless the fault is a partition or the links have a delay: the proxies cost CPU time.
 	network *peerproxy.Network
 }
 
-// newFaultInjector inserts the peer proxies into options.Cluster if the fault needs them.
+func (o StormOptions) needsPeerProxies() bool {
+	return o.Fault == FaultPartition || o.RoundTrips.HasDelay()
+}
+
+// newFaultInjector inserts the peer proxies into options.Cluster if the storm needs them.
 func newFaultInjector(options *StormOptions) *faultInjector {
 	injector := &faultInjector{}
-	if options.Fault != FaultPartition {
-		return injector
-	}
-	var members sync.Map
-	injector.network = peerproxy.NewNetwork(func(memberIndex int) int {
-		member, _ := members.Load(memberIndex)
-		return member.(*localcluster.Member).GetProcessID()
-	})
-	options.Cluster.ConfigureMember = func(member *localcluster.Member) error {
-		members.Store(member.Index, member)
-		scheme, listenAddress, _ := strings.Cut(member.ListenPeerURL, "://")
-		address, err := injector.network.AddMember(member.Index, listenAddress)
-		member.AdvertisePeerURL = scheme + "://" + address
-		return err
+	if options.needsPeerProxies() {
+		injector.network, options.Cluster.ConfigureMember = peerproxy.NewClusterNetwork(options.RoundTrips)
 	}
 	return injector
 }

@@ -1,7 +1,6 @@
 package storm
 
 import (
-	"slices"
 	"time"
 
 	"levee.example/levee/internal/bench/workload"
@@ -34,8 +33,7 @@ func (d *definition) useFleet() {
 	traffic.MinSmallRangeBytes, traffic.MeanSmallRangeBytes, traffic.MaxSmallRangeBytes = scaleCount(50e6), scaleCount(333_333_333), scaleCount(1500e6)
 	d.useFullHistory()
 	d.Cluster.UsesTLS, d.LearnerCount, d.ForbidsCompactedReaders = true, min(10, scaleCount(10)), true
-	// This is kubeadm's setting. An idle watch that moves to another member resumes at its last notification.
-	d.Cluster.ExtraArguments = slices.Concat([]string{"--watch-progress-notify-interval=5s"}, d.Cluster.ExtraArguments)
+	d.useKubeadmProgressInterval()
 	// The final lists are 32 GB.
 	d.DrainTimeout = max(d.DrainTimeout, d.scaleDuration(10*time.Minute, 0))
 }

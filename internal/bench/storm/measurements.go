@@ -63,6 +63,20 @@ func summarizeWrites(writes []clients.OfferedWrite) WriteSummary {
 	return summary
 }
 
+// summarizeReads covers the reads that began from startTime until before endTime.
+func summarizeReads(reads []clients.TimedRead, startTime, endTime time.Duration) (_ Latency, failedCount int) {
+	histogram := clients.NewLatencyHistogram()
+	for _, read := range reads {
+		if read.Record.StartTime >= startTime && read.Record.StartTime < endTime {
+			_ = histogram.RecordValue(read.Duration.Microseconds()) // The histogram's range exceeds any run.
+			if read.IsFailed {
+				failedCount++
+			}
+		}
+	}
+	return SummarizeLatency(histogram), failedCount
+}
+
 // findLongestWriteGap returns the longest interval without an acknowledgement
 // that overlaps the window from startTime to endTime. It counts in full.
 func findLongestWriteGap(writes []clients.OfferedWrite, startTime, endTime time.Duration) (longestGap time.Duration) {
@@ -121,8 +135,12 @@ type Phase struct {
 	// WatchLag is the time from sending a write until a long-lived watcher has its event.
 	WatchLag Latency `json:"watch_lag"`
 
-	// ReadLatency describes the read probes.
-	ReadLatency Latency `json:"read_latency,omitzero"`
+	// ReadLatency describes the read probes and the reads before writes. Both latencies include the failed reads.
+	ReadLatency     Latency `json:"read_latency,omitzero"`
+	FailedReadCount int     `json:"failed_reads,omitempty"`
+	// A consistent read fails unless its watch has reached the store's revision within clients.ConsistentReadTimeout.
+	ConsistentReadLatency     Latency `json:"consistent_read_latency,omitzero"`
+	FailedConsistentReadCount int     `json:"failed_consistent_reads,omitempty"`
 	// RenewalLatency describes the acknowledged renewals of the objects' leases, from their scheduled times.
 	RenewalLatency Latency `json:"renewal_latency,omitzero"`
 
@@ -170,13 +188,8 @@ func (s *session) measurePhase(name string, startTime, endTime time.Duration) Ph
 	}
 	phase.WatchLag = SummarizeLatency(lags)
 
-	readLatencies := clients.NewLatencyHistogram()
-	for _, read := range s.probeReads {
-		if read.Record.StartTime >= startTime && read.Record.StartTime < endTime {
-			_ = readLatencies.RecordValue((read.EndTime - read.Record.StartTime).Microseconds()) // The histogram's range exceeds any run.
-		}
-	}
-	phase.ReadLatency = SummarizeLatency(readLatencies)
+	phase.ReadLatency, phase.FailedReadCount = summarizeReads(s.pointReads, startTime, endTime)
+	phase.ConsistentReadLatency, phase.FailedConsistentReadCount = summarizeReads(s.consistentReads, startTime, endTime)
 
 	phase.RenewalLatency = summarizeWrites(slices.DeleteFunc(slices.Clone(s.renewals), func(renewal clients.OfferedWrite) bool {
 		return renewal.ScheduledTime < startTime || renewal.ScheduledTime >= endTime

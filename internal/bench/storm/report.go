@@ -126,7 +126,7 @@ func (s *session) addVerification(report *Report) {
 	if !s.isVerified {
 		return
 	}
-	report.Verified = VerifiedCounts{WriteCount: len(s.run.Writes), ListCount: len(s.run.Lists) - len(s.probeReads), ReadCount: len(s.probeReads), WatchCount: len(s.run.Watches)}
+	report.Verified = VerifiedCounts{WriteCount: len(s.run.Writes), ListCount: len(s.run.Lists) - s.recordedReadCount, ReadCount: s.recordedReadCount, WatchCount: len(s.run.Watches)}
 	for _, list := range s.run.Lists {
 		report.Verified.KeyValueCount += list.Summary.Count
 	}

@@ -27,10 +27,7 @@ func (s *session) takeSample(ctx context.Context) (sample, error) {
 	}
 	s.run.Writes = append(s.run.Writes, update.Writes...)
 	s.offeredWrites = append(s.offeredWrites, update.OfferedWrites...)
-	s.probeReads = append(s.probeReads, update.ProbeReads...)
-	for _, read := range update.ProbeReads {
-		s.run.Lists = append(s.run.Lists, read.Record)
-	}
+	s.pointReads = s.appendReads(s.pointReads, update.PointReads)
 	s.renewals = append(s.renewals, update.Renewals...)
 	s.expiredLeaseCount += update.ExpiredLeaseCount
 	s.terms = append(s.terms, update.Terms...)
@@ -59,7 +56,6 @@ func (s *session) takeSample(ctx context.Context) (sample, error) {
 		requiredRevision := s.findSample(latest.time - maxControllerLag).latestRevision
 		if latest.watchers, err = s.pollReaders(ctx, s.watchers, 0); err == nil && s.controllers != nil {
 			latest.controllers, err = s.pollReaders(ctx, s.controllers, requiredRevision)
-			s.recoveryDurations, latest.controllers.RecoveryDurations = latest.controllers.RecoveryDurations, nil
 		}
 		if err != nil {
 			return sample{}, err

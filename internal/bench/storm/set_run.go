@@ -100,7 +100,7 @@ func runStorms(ctx context.Context, storms []StormOptions, joined clients.Joined
 // canShareCluster reports whether the two storms differ only in what can change while a cluster runs.
 func (o StormOptions) canShareCluster(other StormOptions) bool {
 	needsOwnCluster := func(storm StormOptions) bool {
-		return storm.Fault == FaultPartition || storm.FollowerStopDuration > 0 || storm.Traffic.MaxViewAge > 0 || len(storm.Cluster.ClientNames) > 0
+		return storm.needsPeerProxies() || storm.FollowerStopDuration > 0 || storm.Traffic.MaxViewAge > 0 || len(storm.Cluster.ClientNames) > 0
 	}
 	return !needsOwnCluster(o) && !needsOwnCluster(other) && reflect.DeepEqual(o.Cluster, other.Cluster) && o.LearnerCount == other.LearnerCount &&
 		clearReplaceableFields(o.Traffic) == clearReplaceableFields(other.Traffic)

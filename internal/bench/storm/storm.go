@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/bench/clients"
+	"levee.example/levee/internal/bench/peerproxy"
 )
 
 // StormOptions configures one storm.
@@ -31,6 +32,10 @@ type StormOptions struct {
 	// DiskBytesPerSecond limits the sum of each member's reads and writes after the load, and
 	// DiskOperationsPerSecond each of the two. Zero is unlimited.
 	DiskBytesPerSecond, DiskOperationsPerSecond int
+	// SlowFollowerCores, if not zero, is the CPU quota of one follower after the load.
+	SlowFollowerCores float64
+	// RoundTrips delays the links between the members.
+	RoundTrips peerproxy.Topology
 	// LinkBytesPerSecond, if not zero, is what each member's link can send. It only enters the bound.
 	LinkBytesPerSecond int
 	// RooflineCommand, if not empty, starts the roofline server for the bound.
@@ -50,9 +55,12 @@ type StormOptions struct {
 }
 
 func (o StormOptions) validate() error {
-	violations := []error{o.Options.validate(), o.validateFault(), o.validateFollowerStop(), o.validateStalledWatchers(), o.validateSavedViews()}
+	violations := []error{o.Options.validate(), o.validateFault(), o.validateFollowerStop(), o.validateSlowFollower(), o.validateStalledWatchers(), o.validateSavedViews()}
 	if len(o.Cluster.ClientNames) > 0 && len(o.Endpoints) > 0 {
 		violations = append(violations, errors.New("tenants need certificates from the benchmark, so they exclude endpoints"))
+	}
+	if o.RoundTrips.HasDelay() && (len(o.Endpoints) > 0 || o.LearnerCount > 0) {
+		violations = append(violations, fmt.Errorf("round-trips (%s) excludes endpoints and learners", o.RoundTrips))
 	}
 	if o.RepeatCount < 0 || o.RepeatPause < 0 {
 		violations = append(violations, fmt.Errorf("repeats (%d) and repeat-pause (%s) must not be negative", o.RepeatCount, o.RepeatPause))
@@ -125,7 +133,7 @@ func runOnOneCluster(ctx context.Context, storms []StormOptions, joined clients.
 				runErr = run.finishTenantProbes(ctx)
 			}
 		} else {
-			if run.checkDiskLimitSupport() != nil {
+			if run.checkLimitSupport() != nil {
 				// The storm reports this error on a cluster of its own.
 				break
 			}
@@ -147,7 +155,7 @@ func runOnOneCluster(ctx context.Context, storms []StormOptions, joined clients.
 	sharedFailures := []string{"the answers could not be verified, because a later storm on the same cluster failed"}
 	if runErr == nil || errors.Is(runErr, errDiskAlmostFull) {
 		ownFailureCount := len(s.failures)
-		s.addFailure(s.setDiskLimit(0, 0))
+		s.addFailure(s.setLimits(ctx, StormOptions{}))
 		s.finishTraffic(ctx, runs[0].getFinalEndpoints())
 		sharedFailures = slices.Clone(s.failures[ownFailureCount:])
 	}
@@ -166,7 +174,7 @@ func runOnOneCluster(ctx context.Context, storms []StormOptions, joined clients.
 
 // warmUpNewCluster loads the cluster, and returns when the storm begins.
 func (r *stormRun) warmUpNewCluster(ctx context.Context) (startTime time.Duration, err error) {
-	if err := errors.Join(r.selectStoppedFollower(ctx), r.checkDiskLimitSupport()); err != nil {
+	if err := errors.Join(r.selectStoppedFollower(ctx), r.checkLimitSupport()); err != nil {
 		return 0, err
 	}
 	if startTime, err = r.startTraffic(ctx); err != nil {
@@ -176,7 +184,7 @@ func (r *stormRun) warmUpNewCluster(ctx context.Context) (startTime time.Duratio
 	if err := r.raisePriority(ctx); err != nil {
 		r.logProgress("the writer and the watchers keep the default priority, so the controllers can delay them: %v", err)
 	}
-	if err := r.setDiskLimit(r.options.DiskBytesPerSecond, r.options.DiskOperationsPerSecond); err != nil {
+	if err := r.setLimits(ctx, r.options); err != nil {
 		return 0, err
 	}
 	if err := r.startTenantProbes(ctx); err != nil {
@@ -202,12 +210,12 @@ func (r *stormRun) raisePriority(ctx context.Context) error {
 	return err
 }
 
-// warmUpSharedCluster replaces the writes and the disk limit of the previous storm,
+// warmUpSharedCluster replaces the writes and the limits of the previous storm,
 // and returns when this storm begins.
 func (r *stormRun) warmUpSharedCluster(ctx context.Context) (startTime time.Duration, err error) {
 	r.logProgress("%s: warming up for %s on the same cluster", r.options.Name, r.options.SharedWarmUp)
 	r.session.options, r.config.Traffic, r.config.UsesStandardDecoder = r.options.Options, r.options.Traffic, r.options.UsesStandardDecoder
-	if err := r.setDiskLimit(r.options.DiskBytesPerSecond, r.options.DiskOperationsPerSecond); err != nil {
+	if err := r.setLimits(ctx, r.options); err != nil {
 		return 0, err
 	}
 	if r.warmUpStartTime, err = r.startWrites(ctx); err != nil {

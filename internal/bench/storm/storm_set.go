@@ -35,6 +35,19 @@ func getNamedStorms() []namedStorm {
 			d.useProduction()
 			d.killLeaderAtPeak()
 		}},
+		{"production-cloud-disk", func(d *definition) {
+			d.useProduction()
+			d.limitDisks()
+		}},
+		{"slow-member", func(d *definition) {
+			d.useProduction()
+			d.limitOneFollower()
+		}},
+		{"kubernetes", (*definition).useKubernetes},
+		{"kubernetes-cloud-disk", func(d *definition) {
+			d.useKubernetes()
+			d.limitDisks()
+		}},
 		{"incompressible", func(d *definition) {
 			d.Traffic.CompressionRatio, d.Traffic.ObjectCount = 1, workload.ScaleCount(1_200_000, d.scale)
 			d.mixControllers()
@@ -238,5 +251,9 @@ func (o StormOptions) describeParameters() []string {
 		describeIf(o.DiskBytesPerSecond > 0, "disks of %d MiB/s", o.DiskBytesPerSecond>>20),
 		describeIf(o.DiskOperationsPerSecond > 0, "%d disk operations/s", o.DiskOperationsPerSecond),
 		describeIf(o.Cluster.CPULimitCores > 0, "members of %.1f cores", o.Cluster.CPULimitCores),
+		describeIf(o.RoundTrips.HasDelay(), "round trips of %s between members", o.RoundTrips),
+		describeIf(o.SlowFollowerCores > 0, "one follower of %.2g cores", o.SlowFollowerCores),
+		describeIf(traffic.UsesKubernetesWrites, "kube-apiserver's writes"),
+		describeIf(traffic.ConsistentReadInterval > 0, "consistent reads every %s", traffic.ConsistentReadInterval),
 	}, func(description string) bool { return description == "" })
 }

@@ -58,6 +58,29 @@ func TestProductionStorms(t *testing.T) {
 		requireCorrectRun(t, report, err)
 	}
 	require.Positive(t, set.Storms[1].LeaderChangeCount)
+
+	result := set.Storms[0].Storm
+	require.Equal(t, result.ListedCount, result.Breakdown.Current.FinishedCount)
+	require.InDelta(t, *result.ListsSeconds, *result.Breakdown.Listed.LastSeconds, 0.001)
+	var pageCount int64
+	for _, member := range result.Breakdown.Members {
+		pageCount += member.PageLatency.Count
+	}
+	require.Positive(t, pageCount)
+	require.Equal(t, result.Breakdown.PageLatency.Count, pageCount, "a page was not attributed to a member")
+}
+
+func TestSlowMemberStormLimitsOneFollower(t *testing.T) {
+	options := StormOptions{Options: newTestOptions(t), Fault: FaultNone, SlowFollowerCores: 0.5}
+	require.NoError(t, options.RoundTrips.Set("2ms"))
+	report, err := RunStorm(t.Context(), options)
+	if report == nil && strings.Contains(err.Error(), "has no cgroup") {
+		t.Skip("this process may not create cgroups")
+	}
+	requireCorrectRun(t, report, err)
+	limited := slices.DeleteFunc(report.Storm.Breakdown.Members, func(member MemberBreakdown) bool { return member.CPULimitCores == 0 })
+	require.Len(t, limited, 1)
+	require.Equal(t, options.SlowFollowerCores, limited[0].CPULimitCores)
 }
 
 func TestStormWithAStoppedFollower(t *testing.T) {

@@ -61,13 +61,17 @@ func (r *Report) formatSummaryCells() []string {
 	} else if r.IsValid {
 		validity = "yes"
 	}
+	memory := fmt.Sprint(r.getPeakMemoryBytes() / humanize.MiByte)
+	if r.formatMemoryCaveat() != "" {
+		memory += " (no limit)"
+	}
 	warmUp, storm := r.GetWarmUpPhase(), r.GetStormPhase()
 	return []string{
 		r.Name, formatOptional("%.1f", r.Storm.Seconds), formatOptional("%.1f", r.Storm.ListsSeconds), formatOptional("%.1f", r.Storm.MedianControllerSeconds),
 		r.Bound.String(), formatOptional("%.2f", r.GetBoundRatio()),
 		fmt.Sprintf("%.0f", storm.Writes.Latency.P99Milliseconds), fmt.Sprintf("%.0f", storm.WatchLag.P99Milliseconds),
 		fmt.Sprintf("%.1f/%.1f", warmUp.Writes.GetFailedPercent(), storm.Writes.GetFailedPercent()),
-		fmt.Sprint(r.getPeakMemoryBytes() / humanize.MiByte),
+		memory,
 		fmt.Sprintf("%.1f/%.1f/%.1f", float64(storm.DiskReadBytes)/1e9, float64(storm.DiskWriteBytes)/1e9, float64(storm.PeakDiskUseBytes)/1e9),
 		fmt.Sprintf("%.1f/%.1f", storm.StealCores, storm.OtherCores), validity,
 	}

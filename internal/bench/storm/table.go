@@ -50,7 +50,7 @@ func (r *Report) FormatTable() string {
 	if len(r.MemoryPeaks) > 0 {
 		t.addRow("Peak non-reclaimable memory\t%s", r.formatMemoryPeak())
 	}
-	if r.ServerCommand != nil {
+	if r.MemoryLimitBytes > 0 {
 		t.addRow("OOM kills\t%d", r.OOMKillCount)
 	}
 	if r.DatabaseSizeBytes > 0 {
@@ -63,13 +63,16 @@ func (r *Report) FormatTable() string {
 	t.addRow("Compactions, relists\t%d, %d", r.CompactionCount, r.RelistCount)
 	t.addRow("Verified\t%d writes, %d lists with %d keys, %d watches with %d events",
 		r.Verified.WriteCount, r.Verified.ListCount, r.Verified.KeyValueCount, r.Verified.WatchCount, r.Verified.EventCount)
-	if r.Traffic.ReadProbeInterval > 0 {
-		t.addRow("Verified read probes\t%d", r.Verified.ReadCount)
+	if r.Verified.ReadCount > 0 {
+		t.addRow("Verified reads of one key\t%d", r.Verified.ReadCount)
 	}
 	t.addRow("Seed\t%d", r.Traffic.Seed)
 	t.addRow("")
 
 	var text strings.Builder
+	if breakdown := r.FormatBreakdown(); breakdown != "" {
+		text.WriteString(breakdown + "\n")
+	}
 	text.WriteString(t.formatText(3))
 	for _, message := range slices.Sorted(maps.Keys(r.ErrorCounts)) {
 		fmt.Fprintf(&text, "error (%d times): %s\n", r.ErrorCounts[message], message)
@@ -81,9 +84,17 @@ func (r *Report) FormatTable() string {
 		fmt.Fprintf(&text, "INVALID: %s\n", reason)
 	}
 	if r.IsValid {
-		text.WriteString("VALID\n")
+		text.WriteString("VALID" + r.formatMemoryCaveat() + "\n")
 	}
 	return text.String()
+}
+
+// formatMemoryCaveat qualifies the verdict of a run whose members no cgroup limited.
+func (r *Report) formatMemoryCaveat() string {
+	if r.ServerCommand != nil && r.MemoryLimitBytes == 0 {
+		return ", but memory was not judged: the members had no limit"
+	}
+	return ""
 }
 
 func (r *Report) addStormRows(t *table) {
@@ -187,8 +198,13 @@ func (r *Report) addPhaseRows(t *table, phases []Phase) {
 	addPhaseRow("Write p50, p99, p99.9, max (ms)", func(p Phase) string { return p.Writes.Latency.formatPercentiles() })
 	addPhaseRow("Of that, before the writer sent (ms)", func(p Phase) string { return p.Writes.SendDelay.formatPercentiles() })
 	addPhaseRow("Watch lag p50, p99, p99.9, max (ms)", func(p Phase) string { return p.WatchLag.formatPercentiles() })
-	if r.Traffic.ReadProbeInterval > 0 {
+	if r.Traffic.ReadProbeInterval > 0 || r.Traffic.UsesKubernetesWrites {
 		addPhaseRow("Read p50, p99, p99.9, max (ms)", func(p Phase) string { return p.ReadLatency.formatPercentiles() })
+	}
+	if r.Traffic.ConsistentReadInterval > 0 {
+		addPhaseRow("Failed consistent reads", func(p Phase) string {
+			return fmt.Sprintf("%d of %d", p.FailedConsistentReadCount, p.ConsistentReadLatency.Count)
+		})
 	}
 	if r.Traffic.LeaseCount > 0 {
 		addPhaseRow("Renewals/s", func(p Phase) string { return fmt.Sprintf("%.0f", float64(p.RenewalLatency.Count)/p.Seconds) })
@@ -215,7 +231,7 @@ func (r *Report) addPhaseRows(t *table, phases []Phase) {
 
 func (r *Report) formatMemoryPeak() string {
 	peak := slices.MaxFunc(r.MemoryPeaks, func(a, b MemoryPeak) int { return cmp.Compare(a.TotalBytes, b.TotalBytes) })
-	limit := "no cgroups"
+	limit := "without a limit, so only anonymous and shared memory count"
 	if r.ServerCommand == nil {
 		limit = "from the members' metrics"
 	} else if r.MemoryLimitBytes > 0 {

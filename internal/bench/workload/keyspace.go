@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -29,18 +30,20 @@ type Keyspace struct {
 	ObjectCount int
 	// k.ObjectPrefixCount prefixes hold equal shares of the objects.
 	ObjectPrefixCount int
+	// HeartbeatKeyCount is zero for one heartbeat key to every objectsPerHeartbeatKey objects.
+	HeartbeatKeyCount int
 	// Each of the last LeaseCount objects has a lease of its own. Their IDs are consecutive from FirstLeaseID.
 	LeaseCount   int
 	FirstLeaseID int64
 }
 
-// KeyRange is the half-open interval of key indexes [First, End). It is not
-// empty, and lies within one prefix.
+// KeyRange is the half-open interval of key indexes [First, End). It lies within
+// one prefix. Only the record of a read of the store's revision has an empty one.
 type KeyRange struct{ First, End int }
 
 // GetKeyCount returns the number of keys, heartbeat keys included.
 func (k Keyspace) GetKeyCount() int {
-	return k.ObjectCount + max(1, k.ObjectCount/objectsPerHeartbeatKey)
+	return k.ObjectCount + cmp.Or(k.HeartbeatKeyCount, max(1, k.ObjectCount/objectsPerHeartbeatKey))
 }
 
 // GetLeaseID returns the ID of lease leaseIndex < k.LeaseCount.
@@ -106,6 +109,8 @@ func (k Keyspace) ParseKey(key string) (keyIndex int, isValid bool) {
 func (k Keyspace) FormatRange(keyRange KeyRange) (key, rangeEnd string) {
 	prefix, prefixRange := k.findPrefix(keyRange.First)
 	switch {
+	case keyRange.First == keyRange.End:
+		return k.Root, ""
 	case keyRange == prefixRange:
 		return prefix, clientv3.GetPrefixRangeEnd(prefix)
 	case keyRange == k.GetNamespaceRange(keyRange.First):

@@ -61,10 +61,14 @@ func (t Traffic) GenerateControllers() []Controller {
 	paginationRanks := t.newRandom(paginationStream).Perm(t.ControllerCount)
 	packageClientRanks := t.newRandom(packageClientStream).Perm(t.ControllerCount)
 	controllers := make([]Controller, t.ControllerCount)
+	prefixCount := t.ObjectPrefixCount
+	if t.ControllersListHeartbeats {
+		prefixCount = keyspace.GetPrefixCount()
+	}
 	for i := range controllers {
 		keyRanges := make([]KeyRange, max(1, t.SmallRangeCount))
 		for rangeIndex := range keyRanges {
-			keyRanges[rangeIndex] = t.drawRange(random, i, keyspace.GetPrefixRange((i+rangeIndex)%t.ObjectPrefixCount))
+			keyRanges[rangeIndex] = t.drawRange(random, i, keyspace.GetPrefixRange((i+rangeIndex)%prefixCount))
 		}
 		reader := Reader{UsesPreviousValues: t.ControllersUsePreviousValues, ArrivalDelay: time.Duration(random.Float64() * float64(t.ArrivalSpread))}
 		if random.Float64() < t.SlowControllerFraction {

@@ -19,6 +19,7 @@ const (
 	objectStream
 	paginationStream
 	packageClientStream
+	heartbeatStream
 )
 
 const (
@@ -39,7 +40,9 @@ type Traffic struct {
 	// ObjectSizeSkew is the standard deviation of the logarithm of object sizes.
 	ObjectSizeSkew     float64 `json:"object_size_skew"`
 	HeartbeatSizeBytes int     `json:"heartbeat_size_bytes"`
-	CompressionRatio   float64 `json:"compression_ratio"`
+	// HeartbeatKeyCount is zero for one heartbeat key to every 20 objects.
+	HeartbeatKeyCount int     `json:"heartbeat_keys,omitempty"`
+	CompressionRatio  float64 `json:"compression_ratio"`
 
 	WritesPerSecond int `json:"writes_per_second"`
 	// WriteClientCount clients share the writes. Each has a connection to every member.
@@ -51,6 +54,9 @@ type Traffic struct {
 	ChurnFraction   float64 `json:"churn_fraction"`
 	// ZipfExponent is 0 for uniform keys.
 	ZipfExponent float64 `json:"zipf_exponent"`
+	// UsesKubernetesWrites makes every write a compare-and-swap that is repeated after a conflict. A read
+	// of its key precedes each object write, and the heartbeats take their keys in turn.
+	UsesKubernetesWrites bool `json:"kubernetes_writes,omitempty"`
 
 	// LeaseCount objects each have a lease, which is renewed after every third of LeaseTTL.
 	LeaseCount int           `json:"leases"`
@@ -68,6 +74,8 @@ type Traffic struct {
 
 	ControllerCount int           `json:"controllers"`
 	ArrivalSpread   time.Duration `json:"arrival_spread_ns"`
+	// ControllersListHeartbeats gives the heartbeats' prefix an equal share of the controllers.
+	ControllersListHeartbeats bool `json:"controllers_list_heartbeats,omitempty"`
 	// MinRangeFraction is the smallest part of its prefix that a controller lists.
 	MinRangeFraction float64 `json:"min_range_fraction"`
 	// With a positive SmallRangeCount, a controller instead lists that many ranges concurrently, each
@@ -99,6 +107,9 @@ type Traffic struct {
 
 	// ReadProbeInterval is the pause between linearizable reads from each member. With zero there are none.
 	ReadProbeInterval time.Duration `json:"read_probe_interval_ns"`
+	// ConsistentReadInterval, if not zero, makes each watcher and controller a watch cache of kube-apiserver. It sets
+	// progress_notify, and at this interval reads the store's revision and waits until its watch has reached it.
+	ConsistentReadInterval time.Duration `json:"consistent_read_interval_ns,omitempty"`
 
 	// WarmUp is how long the writes run before the storm or the fault.
 	WarmUp    time.Duration `json:"warm_up_ns"`
@@ -139,6 +150,7 @@ func (t Traffic) Validate() error {
 	checkRange("object-size", float64(t.MeanObjectSizeBytes), MinValueSizeBytes, MaxValueSizeBytes)
 	checkRange("object-size-skew", t.ObjectSizeSkew, 0, 3)
 	checkRange("heartbeat-size", float64(t.HeartbeatSizeBytes), MinValueSizeBytes, MaxValueSizeBytes)
+	checkRange("heartbeat-keys", float64(t.HeartbeatKeyCount), 0, maxObjectCount)
 	checkRange("compression-ratio", t.CompressionRatio, 1, MaxCompressionRatio)
 	checkRange("write-rate", float64(t.WritesPerSecond), 1, 10_000_000)
 	checkRange("write-clients", float64(t.WriteClientCount), 1, 10_000)
@@ -179,6 +191,12 @@ func (t Traffic) Validate() error {
 		checkRange("controller-window", float64(t.ControllerWindowBytes), 64<<10, 16<<20)
 	}
 	checkRange("read-probe-interval in seconds", t.ReadProbeInterval.Seconds(), 0, maxSeconds)
+	if t.ConsistentReadInterval != 0 {
+		checkRange("consistent-read-interval in seconds", t.ConsistentReadInterval.Seconds(), 0.001, maxSeconds)
+		if !t.UsesStockWatchers || !t.UsesStockControllers || t.PackageClientFraction > 0 || t.SmallRangeCount > 1 || t.MaxViewAge > 0 {
+			violations = append(violations, fmt.Errorf("consistent-read-interval (%s) needs stock-watchers, and stock-controllers that each have one range", t.ConsistentReadInterval))
+		}
+	}
 	checkRange("warm-up in seconds", t.WarmUp.Seconds(), 1, maxSeconds)
 	checkRange("retention in seconds", t.Retention.Seconds(), 0, maxSeconds)
 	checkRange("compaction-interval in seconds", t.CompactionInterval.Seconds(), 0, maxSeconds)
@@ -190,7 +208,7 @@ func (t Traffic) GetKeyspace() Keyspace {
 	runID := uint32(t.Seed ^ t.Seed>>32)
 	return Keyspace{
 		Root: fmt.Sprintf("/storm-%08x/", runID), ObjectCount: t.ObjectCount, ObjectPrefixCount: t.ObjectPrefixCount,
-		LeaseCount: t.LeaseCount, FirstLeaseID: 1 + int64(runID)*maxObjectCount,
+		HeartbeatKeyCount: t.HeartbeatKeyCount, LeaseCount: t.LeaseCount, FirstLeaseID: 1 + int64(runID)*maxObjectCount,
 	}
 }
 

@@ -55,14 +55,17 @@ func (t Traffic) GenerateWrites() iter.Seq2[time.Duration, Write] {
 		if t.ZipfExponent != 0 {
 			drawRank = rand.NewZipf(random, t.ZipfExponent, zipfOffset, uint64(t.ObjectCount-1)).Uint64
 		}
+		heartbeatOrder, heartbeatCount := t.newRandom(heartbeatStream).Perm(heartbeatKeyCount), 0
 		// Deleted objects are recreated in order, so the object count stays level.
 		var deletedObjects []int
 		maxDeletedCount := 1 + t.ObjectCount/2000
 		for scheduledSeconds := 0.0; ; {
 			scheduledSeconds += random.ExpFloat64() / float64(t.WritesPerSecond)
 			var write Write
-			switch {
-			case random.Float64() < t.HeartbeatFraction:
+			switch isHeartbeat := random.Float64() < t.HeartbeatFraction; {
+			case isHeartbeat && t.UsesKubernetesWrites:
+				write.KeyIndex, heartbeatCount = t.ObjectCount+heartbeatOrder[heartbeatCount%heartbeatKeyCount], heartbeatCount+1
+			case isHeartbeat:
 				write.KeyIndex = t.ObjectCount + random.IntN(heartbeatKeyCount)
 			case random.Float64() >= t.ChurnFraction:
 				write.KeyIndex = objectByRank[drawRank()]
