@@ -293,6 +293,23 @@ linters:
             - levee.example/levee/internal/replication/consensus
             - levee.example/levee/internal/write/lease
             - levee.example/levee/internal/storage/mvcc
+        reports:
+          list-mode: lax
+          files: ["**/internal/replication/reports/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/replication/consensus
+        spread:
+          list-mode: lax
+          files: ["**/internal/read/spread/**", "!$test"]
+          deny: *levee
+          allow:
+            - levee.example/levee/internal/base/wait
+            - levee.example/levee/internal/read/scan
+            - levee.example/levee/internal/replication/consensus
+            - levee.example/levee/internal/replication/reports
+            - levee.example/levee/internal/resource/admission
+            - levee.example/levee/internal/resource/budget
         autocompaction:
           list-mode: lax
           files: ["**/internal/write/autocompaction/**", "!$test"]
@@ -374,6 +391,7 @@ linters:
             - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/server/rpc
             - levee.example/levee/internal/read/scan
+            - levee.example/levee/internal/read/spread
             - levee.example/levee/internal/transfer/snapshot
             - levee.example/levee/internal/base/stack
             - levee.example/levee/internal/base/version

@@ -10,7 +10,15 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 )
+
+// movesPagesKey is the metadata that lets a member refuse a page with errMemberSlower. It refuses one page at most twice.
+const movesPagesKey = "levee-moves-pages"
+
+var errMemberSlower = status.Error(codes.Unavailable, "levee: other members serve lists faster; use another member")
 
 // A list reads the session's range at one revision, over any number of members.
 type list struct {
@@ -177,11 +185,20 @@ func (l *list) receivePages(ctx context.Context) error {
 	for totalCount := int64(0); ; s.rotateEndpoint() {
 		request, previousKeyCount := l.newRequest(), l.keyCount
 		request.Limit = s.request.PageSize
-		var message rawMessage
+		var (
+			message rawMessage
+			isMoved bool
+		)
 		if err := s.callWithRetries(ctx, unaryCall, func(ctx context.Context, call *memberCall) error {
-			return call.connection.Invoke(ctx, pb.KV_Range_FullMethodName, request, &message, s.client.getCallOptions()...)
+			err := call.connection.Invoke(metadata.AppendToOutgoingContext(ctx, movesPagesKey, "1"), pb.KV_Range_FullMethodName, request, &message, s.client.getCallOptions()...)
+			if isMoved = errors.Is(err, errMemberSlower); isMoved {
+				return nil
+			}
+			return err
 		}); err != nil {
 			return err
+		} else if isMoved {
+			continue
 		}
 		page, err := message.decodePage(l.addKeyValue)
 		if err != nil {

@@ -358,8 +358,5 @@ func (s *Server) getWatchRedirectionError() error {
 // isRepeatedElsewhere reports whether the caller tries another member after errPermissionsUnconfirmed.
 func (s *session) isRepeatedElsewhere() bool {
 	stream, isStream := s.caller.(Stream)
-	if redirecting, isWrapped := stream.(redirectingStream); isWrapped {
-		stream = redirecting.Stream
-	}
-	return isStream && (isClientV3(stream) || isPatroniCall(stream))
+	return isStream && (isClientV3(unwrapStream(stream)) || isPatroniCall(stream))
 }

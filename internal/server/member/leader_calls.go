@@ -17,6 +17,7 @@ const (
 	hashReportService leaderService = 3
 	tokenService      leaderService = 5
 	backlogService    leaderService = 6
+	listLoadService   leaderService = 7
 )
 
 // leaderCallRouter lets several services share the node's one handler of leader calls.

@@ -17,6 +17,7 @@ import (
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/read/scan"
+	"levee.example/levee/internal/read/spread"
 	"levee.example/levee/internal/read/watch"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/replication/divergence"
@@ -303,6 +304,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		PredictAuthState:     func(position consensus.LogPosition) *auth.State { return m.predictAuthStateAt(applier, position) },
 		AuthEnableRefusal:    settings.CheckAuthIsEnforceable(),
 		Scanner:              scanner,
+		Balancer:             spread.NewBalancer(spread.Options{Node: leaderCalls.getServiceNode(listLoadService), Pool: plan.Reads.Streams, Registerer: m.registry}),
 		Tenants:              m.startTenantLimiter(applier, executor),
 		CheckServable:        m.checkServable,
 		WatchHub:             hub,
