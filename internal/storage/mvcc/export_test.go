@@ -151,3 +151,17 @@ func ShrinkLatestTable(options Options) Options {
 	options.latestTableBytes = 1
 	return options
 }
+
+// UseManualCopyLag returns options with which only AdvanceCopyLag ends a tick of the copier's lag.
+func UseManualCopyLag(options Options) Options {
+	options.isCopyLagManual = true
+	return options
+}
+
+// AdvanceCopyLag ends a tick, and returns the size of the values that wait for the lag.
+func AdvanceCopyLag(s *Store) (waitingBytes int64) {
+	e := s.engine.Load()
+	e.updateCopyLag()
+	published := e.published.Load()
+	return published.loggedBytes - e.getDuePosition(&published.indexState).loggedBytes
+}

@@ -10,6 +10,8 @@ type metrics struct {
 	reclaimedEvents   prometheus.Counter
 	expandedKeys      prometheus.Counter
 	writeDelaySeconds prometheus.Counter
+	skippedValueBytes prometheus.Counter
+	scannedLogValues  prometheus.Counter
 }
 
 func newMetrics(s *Store) *metrics {
@@ -28,7 +30,9 @@ func newMetrics(s *Store) *metrics {
 		func(e *engine) int64 { return int64(e.published.Load().compactedRevision) })
 	addGauge("reclaimed_revision", "The revision up to which physical compaction is complete and durable.",
 		func(e *engine) int64 { return int64(e.durable.Load().reclamation.getCompletedRevision()) })
-	addGauge("copy_backlog_bytes", "Values that are only in the log and that the copier has not passed.", (*engine).getCopyBacklogBytes)
+	addGauge("copy_backlog_bytes", "Values that are only in the log and that the copier should have passed.", (*engine).getDueCopyBytes)
+	addGauge("copy_waiting_bytes", "Values that the copier leaves in the log for now, because most will be superseded.",
+		func(e *engine) int64 { return max(0, e.getCopyBacklogBytes()-e.getDueCopyBytes()) })
 	addGauge("pending_deletions", "Large deletions whose index rows are still being written.",
 		func(e *engine) int64 { return int64(len(e.deletions.getPending())) })
 	addGauge("index_size_bytes", "Disk space of the index.",
@@ -61,6 +65,12 @@ func newMetrics(s *Store) *metrics {
 		}),
 		expandedKeys: factory.NewCounter(prometheus.CounterOpts{
 			Name: prefix + "background_deleted_keys_total", Help: "Keys of pending deletions whose index rows have been written.",
+		}),
+		skippedValueBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: prefix + "copy_skipped_bytes_total", Help: "Values that were superseded before the copier reached them.",
+		}),
+		scannedLogValues: factory.NewCounter(prometheus.CounterOpts{
+			Name: prefix + "scanned_log_values_total", Help: "Values that lists have read from the log instead of the value store.",
 		}),
 		writeDelaySeconds: factory.NewCounter(prometheus.CounterOpts{
 			Name: prefix + "write_delay_seconds_total", Help: "Time that back-pressure has added to writes.",

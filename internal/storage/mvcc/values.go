@@ -186,13 +186,18 @@ func (r *valueReader) loadGroup(e *engine, isKeyOrdered bool) error {
 	if err := r.loadFromIndex(e); err != nil {
 		return err
 	}
+	isScan := isKeyOrdered && len(r.group) >= minScanVersionCount
 	if isKeyOrdered || slices.ContainsFunc(r.group, needsVerifiedLogRead) {
-		if err := r.loadFromRuns(e, isKeyOrdered && len(r.group) >= minScanVersionCount); err != nil {
+		if err := r.loadFromRuns(e, isScan); err != nil {
 			return err
 		}
 	}
 	if err := r.loadFromLog(e.options.Log); err != nil {
 		return err
+	}
+	if isScan && len(r.indexes) > 0 {
+		e.lag.scannedLogValueCount.Add(int64(len(r.indexes)))
+		e.store.metrics.scannedLogValues.Add(float64(len(r.indexes)))
 	}
 	if err := r.loadFromRuns(e, false); err != nil {
 		return err

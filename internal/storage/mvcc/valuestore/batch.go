@@ -4,7 +4,7 @@ import "unsafe"
 
 const (
 	// RecordOverheadBytes is the memory that a Batch needs per record beyond the key and the
-	// value. The factor covers the growth of the slice.
+	// value. The factor covers the growth of the slice. The stored totals of logged bytes depend on it.
 	RecordOverheadBytes = 2 * int64(unsafe.Sizeof(record{}))
 
 	batchChunkSizeBytes = 256 << 10
