@@ -55,7 +55,7 @@ keeps its history and the members' logs.`,
 	flags.Var(&options.Cluster.Topology, "round-trips", peerproxy.TopologyUsage)
 	flags.BoolVar(&options.Cluster.IsEtcd, "etcd", false, "the server is etcd: use its flags, and omit the faults and checks that only Levee promises to pass")
 	flags.StringSliceVar(&options.Endpoints, "endpoints", nil, "check a running test cluster, which is COMPACTED, and inject no faults")
-	flags.StringSliceVar(&options.Faults, "faults", nil, "faults to inject (default all): "+strings.Join(verify.GetFaultNames(), ", "))
+	flags.StringSliceVar(&options.Faults, "faults", nil, "faults to inject (default all but zone-loss, which takes over a minute): "+strings.Join(verify.GetFaultNames(), ", "))
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the faults and requests (default random)")
 	flags.DurationVar(&options.Duration, "duration", 90*time.Second, "time under load; the run continues until each fault has occurred")
 	flags.DurationVar(&options.RoundDuration, "round-duration", 30*time.Second, "time under load between two checks; memory use is proportional to it")

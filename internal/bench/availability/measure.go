@@ -64,8 +64,8 @@ func MeasureFault(ctx context.Context, options Options, faultName string) (_ Res
 	}
 	c.followers = slices.DeleteFunc(c.GetMembers(), func(member *localcluster.Member) bool { return member == c.leader })
 	chosen := listFaults()[index]
-	if chosen.hasDeadVoter {
-		if err := errors.Join(c.KillMembers(c.followers[0]), wait.SleepFor(ctx, longOutage)); err != nil {
+	if chosen.deadVoterCount > 0 {
+		if err := errors.Join(c.KillMembers(c.followers[:chosen.deadVoterCount]...), wait.SleepFor(ctx, longOutage)); err != nil {
 			return Result{}, err
 		}
 	}

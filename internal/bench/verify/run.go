@@ -31,7 +31,7 @@ type Options struct {
 	// Cluster describes the cluster that Run starts if Endpoints is empty. Run
 	// sets its Directory. IsEtcd also applies to Endpoints.
 	Cluster testbed.Options
-	// Faults holds names from GetFaultNames. Empty means all.
+	// Faults holds names from GetFaultNames. Empty means all but "zone-loss".
 	Faults []string
 	Seed   uint64
 	// ExtraWriterCount is the value of SessionOptions.ExtraWriterCount.

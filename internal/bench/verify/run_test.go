@@ -33,7 +33,7 @@ func TestSeededFaults(t *testing.T) {
 			}
 			options.RequiredCounters = verify.GetRequiredCounters(options)
 			options.Faults = slices.DeleteFunc(verify.GetFaultNames(), func(name string) bool {
-				return slices.Contains(spaceAndRecoveryFaults, name) || test.learnerCount == 0 && strings.HasSuffix(name, "-learners")
+				return name == "zone-loss" || slices.Contains(spaceAndRecoveryFaults, name) || test.learnerCount == 0 && strings.HasSuffix(name, "-learners")
 			})
 			requirePass(t, options)
 		})

@@ -76,7 +76,7 @@ func (n *Node) queryOwnCluster(ctx context.Context) (membership.State, error) {
 	}
 }
 
-// describeUnconfirmedVoters omits a demoted voter, because no write commits through it.
+// describeUnconfirmedVoters omits demoted voters, because no write commits through them.
 func describeUnconfirmedVoters(cluster membership.State, hasData map[NodeID]bool) (descriptions []string) {
 	for _, id := range cluster.GetVoterIDs() {
 		if voter, _ := cluster.GetMember(id); !hasData[id] && !voter.IsDemoted {

@@ -118,9 +118,30 @@ func (p *Poll) HasTrustedMajority(isDemoted func(membership.NodeID) bool) bool {
 	})
 }
 
-// NeedsDemotedVoter reports whether the responders are a majority only with the one for which isDemoted is true.
+// NeedsDemotedVoter reports whether the responders are a majority only with some for which isDemoted is true.
 func (p *Poll) NeedsDemotedVoter(isDemoted func(membership.NodeID) bool) bool {
 	return !p.hasMajority(func(id membership.NodeID, _ Response) bool { return !isDemoted(id) })
+}
+
+// RankDemotedResponders returns the responders for which isDemoted is true: first candidateID, then those with disk space.
+// The first neededCount of them make the other responders a majority, if any number does.
+func (p *Poll) RankDemotedResponders(isDemoted func(membership.NodeID) bool, candidateID membership.NodeID) (demotedIDs []membership.NodeID, neededCount int) {
+	demotedIDs = slices.DeleteFunc(p.ListResponders(), func(id membership.NodeID) bool { return !isDemoted(id) })
+	getRank := func(id membership.NodeID) int {
+		switch {
+		case id == candidateID:
+			return 0
+		case !p.Responses[id].IsDiskExhausted:
+			return 1
+		default:
+			return 2
+		}
+	}
+	slices.SortStableFunc(demotedIDs, func(a, b membership.NodeID) int { return getRank(a) - getRank(b) })
+	for neededCount < len(demotedIDs) && !membership.IsMajority(len(p.Responses)-len(demotedIDs)+neededCount, len(p.VoterIDs)) {
+		neededCount++
+	}
+	return demotedIDs, neededCount
 }
 
 func (p *Poll) hasMajority(matches func(membership.NodeID, Response) bool) bool {

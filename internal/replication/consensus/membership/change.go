@@ -118,8 +118,8 @@ func (s State) Apply(change Change) (State, error) {
 	next := s
 	next.Members = slices.Clone(s.Members)
 	member := &next.Members[index]
-	if change.Kind.EndsDemotion() {
-		for i := range next.Members {
+	for i := range next.Members {
+		if change.EndsDemotion(next.Members[i].ID) {
 			next.Members[i].IsDemoted = false
 		}
 	}

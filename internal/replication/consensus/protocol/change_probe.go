@@ -45,7 +45,7 @@ func (c *Core) probeDisks(queued *queuedChange) (isPending bool, err error) {
 	if isPromotion && !hasStoredProbe(change.Member.ID) {
 		err = fmt.Errorf("%w: ID %s", membership.ErrLearnerNotReady, change.Member.ID)
 	}
-	if isDemotion && slices.ContainsFunc(c.cluster.GetVoterIDs(), func(id NodeID) bool { return id != change.Member.ID && !hasStoredProbe(id) }) {
+	if isDemotion && slices.ContainsFunc(c.listRemainingVoters(change.Member.ID), func(id NodeID) bool { return !hasStoredProbe(id) }) {
 		err = fmt.Errorf("%w: a remaining voter has not stored entry %d", membership.ErrUnhealthy, probe.index)
 	}
 	return err != nil && c.now < probe.deadline, err

@@ -183,7 +183,7 @@ func (c *Core) proposeChange() {
 func (c *Core) appendChange(change membership.Change) bool {
 	if change.Kind == membership.ChangeDemote {
 		c.Logger.Warn("demoting an unreachable voter until it returns", "member", c.cluster.DescribeMember(change.Member.ID))
-		c.leading.countsDemotedVoter = false
+		c.leading.countedDemotedIDs = nil
 	}
 	if c.raft.ProposeConfChange(encodeChange(change)) != nil {
 		c.leading.isProposingBlocked = true

@@ -106,6 +106,7 @@ const (
 	ruleReadTerm
 	ruleReadProcess
 	ruleReadDemotedVoter
+	ruleFewestDemotedVoters
 	ruleCount
 )
 

@@ -9,12 +9,12 @@ import (
 )
 
 // A demoted voter stays in Raft's configuration, so the size of a quorum is unchanged. But it receives no entries, and its
-// responses are dropped. Every entry up to its reinstatement is therefore on a full quorum of the other voters, and a
+// responses are dropped. Every entry up to its reinstatement is therefore on a full quorum of the voters that are not demoted, and a
 // unanimous election does not need it. Both transitions take the safe side while uncommitted. See journal/voter-demotion.md.
 
 // isExcludedFromQuorums is true from the append of a voter's demotion until the application of its reinstatement.
 func (c *Core) isExcludedFromQuorums(id NodeID) bool {
-	if c.leading != nil && c.leading.countsDemotedVoter {
+	if c.leading != nil && slices.Contains(c.leading.countedDemotedIDs, id) {
 		return false
 	}
 	return c.known.IsDemoted(id) || slices.ContainsFunc(c.unappliedChanges, func(unapplied unappliedChange) bool {
@@ -25,7 +25,7 @@ func (c *Core) isExcludedFromQuorums(id NodeID) bool {
 // isOptionalInPolls is true from the application of a voter's demotion until the append of its reinstatement.
 func (c *Core) isOptionalInPolls(id NodeID) bool {
 	return c.known.IsDemoted(id) && !slices.ContainsFunc(c.unappliedChanges, func(unapplied unappliedChange) bool {
-		return unapplied.change.Kind.EndsDemotion() && c.enforcesRule(rulePollReinstatedVoter)
+		return unapplied.change.EndsDemotion(id) && c.enforcesRule(rulePollReinstatedVoter)
 	})
 }
 
@@ -53,21 +53,32 @@ func (c *Core) isHeardByAnyVoter(id NodeID) bool {
 	})
 }
 
-// shouldDemote reports whether no voter has heard id for DemotionTicks, and every other voter is healthy. It runs on the leader.
-func (c *Core) shouldDemote(id NodeID) bool {
-	if id == c.id || c.cluster.GetFormat() < version.Format4 || c.isHeardByAnyVoter(id) || c.cluster.CheckDemotion(id) != nil {
-		return false
-	}
-	otherIDs := slices.DeleteFunc(c.cluster.GetVoterIDs(), func(other NodeID) bool { return other == id })
-	return slices.ContainsFunc(otherIDs, func(other NodeID) bool { return c.leading.getFollower(other).process.hasDemotionUptime }) &&
-		!slices.ContainsFunc(otherIDs, func(other NodeID) bool { return !c.isReadyToVote(other) })
+// listRemainingVoters returns the voters on which commits depend after the demotion of id. From Format6, it omits
+// the others that are demoted or about to be. It runs on the leader.
+func (c *Core) listRemainingVoters(id NodeID) []NodeID {
+	return slices.DeleteFunc(c.cluster.GetVoterIDs(), func(other NodeID) bool {
+		return other == id || (c.cluster.GetFormat() >= version.Format6 && (c.cluster.IsDemoted(other) || c.isSilent(other)))
+	})
 }
 
-// reviewDemotions demotes a silent voter, and reinstates one that any voter has heard since. It runs on the leader.
+func (c *Core) isSilent(id NodeID) bool { return id != c.id && !c.isHeardByAnyVoter(id) }
+
+// shouldDemote reports whether no voter has heard id for DemotionTicks, and the remaining voters are a quorum and all healthy. It runs on the leader.
+func (c *Core) shouldDemote(id NodeID) bool {
+	if c.cluster.GetFormat() < version.Format4 || !c.isSilent(id) || c.cluster.CheckDemotion(id) != nil {
+		return false
+	}
+	remainingIDs := c.listRemainingVoters(id)
+	return membership.IsMajority(len(remainingIDs), len(c.cluster.GetVoterIDs())) &&
+		slices.ContainsFunc(remainingIDs, func(other NodeID) bool { return c.leading.getFollower(other).process.hasDemotionUptime }) &&
+		!slices.ContainsFunc(remainingIDs, func(other NodeID) bool { return !c.isReadyToVote(other) })
+}
+
+// reviewDemotions demotes each silent voter, and reinstates each that any voter has heard since. It runs on the leader.
 func (c *Core) reviewDemotions() {
 	for _, member := range c.cluster.Members {
 		switch {
-		case member.IsDemoted && (member.ID == c.id || c.isHeardByAnyVoter(member.ID)):
+		case member.IsDemoted && !c.isSilent(member.ID):
 			c.queueOwnChange(membership.ChangeReinstate, membership.Member{ID: member.ID})
 		case c.shouldDemote(member.ID):
 			c.queueOwnChange(membership.ChangeDemote, membership.Member{ID: member.ID})

@@ -8,14 +8,18 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
+	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus/membership"
 )
 
-func (s *simulation) killAndWaitForDemotion(m *machine) {
-	m.kill()
-	s.waitUntil(m.name+" is demoted", func() bool { return s.cluster.IsDemoted(m.id) })
+func (s *simulation) killAndWaitForDemotion(machines ...*machine) {
+	applyToAll((*machine).kill, machines...)
+	for _, m := range machines {
+		s.waitUntil(m.name+" is demoted", func() bool { return s.cluster.IsDemoted(m.id) })
+	}
 	s.runFor(electionTime)
 }
 
@@ -77,6 +81,127 @@ func rollBackToDemotion(storesReinstatement bool) func(*simulation, []*machine) 
 		s.router = deliverAll
 		s.runFor(10 * electionTime)
 	}
+}
+
+// rebootAfterZoneLoss loses two of five voters, and then the witness and perhaps the data of a third.
+func rebootAfterZoneLoss(replaceDirectory func(*machine, directoryImage)) func(*simulation, []*machine) {
+	return func(s *simulation, m []*machine) {
+		image := m[2].copyDirectory()
+		s.killAndWaitForDemotion(m[3], m[4])
+		m[2].commitWrites(2, 10)
+		replaceDirectory(m[2], image)
+		m[2].cutPower()
+		m[2].start()
+		s.check(s.runUntil(5*electionTime, m[2].isServing), "the rebooted voter waits for the demoted ones")
+		m[2].commitWrites(1, 10)
+		m[3].start()
+		m[3].commitWrites(1, 10)
+		s.check(s.cluster.IsDemoted(m[4].id), "the return of one voter has ended the demotion of the other")
+		m[0].kill()
+		s.runFor(3 * electionTime)
+		m[3].commitWrites(1, 10)
+	}
+}
+
+// rollBackBesideReturnedZone offers a write to only the leader and both demoted voters. The leader then returns to an earlier copy.
+func rollBackBesideReturnedZone(s *simulation, m []*machine) {
+	s.killAndWaitForDemotion(m[3], m[4])
+	image := m[0].copyDirectory()
+	s.connectOnly(m[0], m[3], m[4])
+	applyToAll((*machine).start, m[3], m[4])
+	s.runFor(electionTime / 2)
+	m[0].propose(10)
+	s.runFor(2 * electionTime)
+	applyToAll((*machine).kill, m[3], m[4])
+	m[0].replaceDirectory(image)
+	m[0].cutPower()
+	m[0].start()
+	s.router = deliverAll
+	s.runFor(10 * electionTime)
+}
+
+// rollBackAfterOneReinstatement is rollBackToDemotion beside a second voter that stays demoted.
+func rollBackAfterOneReinstatement(s *simulation, m []*machine) {
+	s.killAndWaitForDemotion(m[3], m[4])
+	images := []directoryImage{m[0].copyDirectory(), m[1].copyDirectory()}
+	demotionIndex := s.cluster.Index
+	s.routeIf(routeDrop, func(_, to *machine, message Message) bool {
+		raft, isRaft := message.(raftMessage)
+		return to == m[2] && isRaft && raft.GetCommit() > demotionIndex+2
+	})
+	m[0].commitWrites(2, 10)
+	m[3].start()
+	s.waitUntil("the voter is reinstated", func() bool { return !s.cluster.IsDemoted(m[3].id) })
+	m[3].commitWrites(1, 10)
+	s.check(m[2].getCore().known.IsDemoted(m[3].id), "m[2] has learned that the reinstatement has committed")
+	m[3].kill()
+	for i, image := range images {
+		m[i].replaceDirectory(image)
+		m[i].cutPower()
+		m[i].start()
+	}
+	s.router = deliverAll
+	s.runFor(10 * electionTime)
+}
+
+// declareLostBesideReturnedZone shows the cost of two demotions: four Verified voters wait for the fifth, or for an operator.
+func declareLostBesideReturnedZone(s *simulation, m []*machine) {
+	s.killAndWaitForDemotion(m[3], m[4])
+	m[2].kill()
+	s.runFor(3 * electionTime)
+	applyToAll((*machine).start, m[3], m[4])
+	s.checkNoLeader(5 * electionTime)
+	s.requireReason(m[0], "declare-lost "+m[2].id.String())
+	s.declareLost(m[0], m[2])
+}
+
+// lagDuringDeclaration keeps the entries of a declaration from one of two voters that are not demoted. The other then
+// returns to an earlier machine image, and the lost voter returns too.
+func lagDuringDeclaration(s *simulation, m []*machine) {
+	s.killAndWaitForDemotion(m[3], m[4])
+	m[2].kill()
+	s.runFor(3 * electionTime)
+	image := m[0].copyDirectory()
+	applyToAll((*machine).start, m[3], m[4])
+	s.runFor(electionTime)
+	s.routeIf(routeDrop, func(from, to *machine, message Message) bool {
+		// With the late responses of m[1], both demoted voters answer the poll.
+		current := m[0].getCore().recovery.poll
+		isEarlyResponse := from == m[1] && hasKind(message, kindPollResponse) && (current == nil || len(current.Responses) < 3)
+		isEarlyResponse = isEarlyResponse || to == m[1] && hasKind(message, kindPollResponse)
+		return isEarlyResponse || (to == m[1] && hasRaftType(message, raftpb.MsgApp))
+	})
+	m[0].getCore().HandleDisconnected(m[2].id)
+	s.check(m[0].getCore().DeclareLost([]NodeID{m[2].id}) == nil, "the declaration is refused")
+	s.runWithRequests(5*electionTime, m[0])
+	applyToAll((*machine).kill, m[3], m[4])
+	m[0].replaceDirectory(image)
+	m[0].cutPower()
+	s.router = deliverAll
+	applyToAll((*machine).start, m[0], m[2])
+	s.runFor(10 * electionTime)
+}
+
+func TestDemotionScenariosNeedTheirRules(t *testing.T) {
+	t.Parallel()
+	for _, sc := range listScenarios() {
+		if sc.neededRule == ruleExcludeDemotedVoter || sc.neededRule == rulePollReinstatedVoter {
+			require.ErrorContains(t, sc.simulate(1, sc.neededRule), "members have applied different entries", sc.name)
+		}
+	}
+}
+
+func TestOnlyOneVoterIsDemotedBeforeFormat6(t *testing.T) {
+	t.Parallel()
+	_, err := simulate(*firstSeed, 5, ruleNone, func(s *simulation) {
+		m := s.machines
+		m[1].maxFormat, s.demotionTicks = version.Format5, electionTicks
+		s.startWithLeader(m[0])
+		s.killAndWaitForDemotion(m[4])
+		m[3].kill()
+		s.check(!s.runUntil(10*electionTime, func() bool { return s.cluster.IsDemoted(m[3].id) }), "a second voter is demoted")
+	})
+	require.NoError(t, err)
 }
 
 // declareLost does what `levee member declare-lost` does.
@@ -172,7 +297,7 @@ func declareLostBesideEmptyDisk(s *simulation, m []*machine) {
 
 // runDemotionSchedule has the faults of runRandomSchedule, and demotes a voter after almost every long one. It ends with a power
 // failure that one voter does not survive. Unlike a change of the membership, a demotion does not lower faultInjector.maxLostCount.
-func runDemotionSchedule(s *simulation) (demotedStepCount int64) {
+func runDemotionSchedule(s *simulation, stepCountsByDemotedCount []atomic.Int64) {
 	f := &faultInjector{
 		simulation: s, copies: map[*machine][]directoryImage{}, requestedRemovals: map[NodeID]bool{},
 		maxLostCount: (len(s.machines) - 1) / 2, changesMembership: s.isChosen(25),
@@ -185,15 +310,17 @@ func runDemotionSchedule(s *simulation) (demotedStepCount int64) {
 	for range 25 {
 		if f.injectFault(); s.isChosen(25) {
 			f.endFaults()
-			f.pickMachine().kill()
+			for range 1 + s.random.IntN(f.maxLostCount) {
+				f.pickMachine().kill()
+			}
 			s.runFor(2 * electionTime)
 		}
 		for range s.random.IntN(6) {
 			f.issueRequests()
 			s.runFor(s.random.Int64N(electionTime / 2))
 		}
-		if slices.ContainsFunc(s.cluster.GetVoterIDs(), s.cluster.IsDemoted) {
-			demotedStepCount++
+		if demotedIDs := slices.DeleteFunc(s.cluster.GetVoterIDs(), func(id NodeID) bool { return !s.cluster.IsDemoted(id) }); len(demotedIDs) > 0 {
+			stepCountsByDemotedCount[min(len(demotedIDs), 2)].Add(1)
 			m := f.pickMachine()
 			f.copies[m] = append(f.copies[m], m.copyDirectory())
 		}
@@ -209,17 +336,16 @@ func runDemotionSchedule(s *simulation) (demotedStepCount int64) {
 		s.declareLost(s.machines[order[1]], s.machines[order[0]])
 		s.healAndVerify()
 	}
-	return demotedStepCount
 }
 
 // TestDemotionSchedules has the flags of TestRandomSchedules.
 func TestDemotionSchedules(t *testing.T) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	var demotedStepCount atomic.Int64
+	stepCounts := make([]atomic.Int64, 3)
 	for seed := *firstSeed; seed < *firstSeed+*scheduleCount; seed++ {
 		group.Go(func() error {
-			_, err := simulate(seed, []int{3, 5, 3, 4, 5}[seed%5], safetyRule(*omittedRule), func(s *simulation) { demotedStepCount.Add(runDemotionSchedule(s)) })
+			_, err := simulate(seed, []int{3, 5, 3, 4, 5}[seed%5], safetyRule(*omittedRule), func(s *simulation) { runDemotionSchedule(s, stepCounts) })
 			if err != nil {
 				t.Error(err)
 			}
@@ -227,6 +353,8 @@ func TestDemotionSchedules(t *testing.T) {
 		})
 	}
 	require.NoError(t, group.Wait())
-	t.Logf("%d schedules had a demoted voter in %d steps", *scheduleCount, demotedStepCount.Load())
-	require.Positive(t, demotedStepCount.Load())
+	t.Logf("%d schedules had one demoted voter in %d steps, and more in %d", *scheduleCount, stepCounts[1].Load(), stepCounts[2].Load())
+	if *scheduleCount >= 40 {
+		require.Positive(t, min(stepCounts[1].Load(), stepCounts[2].Load()))
+	}
 }

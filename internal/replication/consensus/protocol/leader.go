@@ -42,8 +42,8 @@ type leaderState struct {
 	// operatorTransferee is the member that an operator has asked to lead, or zero.
 	operatorTransferee NodeID
 
-	// countsDemotedVoter is true from an election with unanimousCampaign.needsDemotedVoter until this leader proposes a demotion.
-	countsDemotedVoter bool
+	// countedDemotedIDs is unanimousCampaign.neededDemotedIDs, until this leader proposes a demotion.
+	countedDemotedIDs []NodeID
 	// lostIDs is unanimousCampaign.lostIDs, without those whose removal is applied. No request is served until it is empty.
 	lostIDs []NodeID
 
@@ -112,7 +112,7 @@ func (c *Core) becomeLeader() {
 		selector: leadership.NewSelector(c.health.monitor, c.election.operatorTerm == c.term),
 	}
 	if campaign := c.recovery.campaign; campaign != nil && campaign.term == c.term {
-		c.leading.countsDemotedVoter = campaign.needsDemotedVoter
+		c.leading.countedDemotedIDs = campaign.neededDemotedIDs
 		if c.enforcesRule(ruleRemoveLostVotersFirst) {
 			c.leading.lostIDs = slices.Clone(campaign.lostIDs)
 		}

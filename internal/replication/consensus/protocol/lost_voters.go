@@ -59,7 +59,7 @@ func (c *Core) removeLostVoters() (isDone bool) {
 	}
 	leading.lostIDs = slices.DeleteFunc(leading.lostIDs, func(id NodeID) bool {
 		progress, _ := c.getProgress(id)
-		return !c.cluster.IsVoter(id) || (progress.Match >= leading.firstIndex && !leading.countsDemotedVoter)
+		return !c.cluster.IsVoter(id) || (progress.Match >= leading.firstIndex && len(leading.countedDemotedIDs) == 0)
 	})
 	if len(leading.lostIDs) == 0 {
 		return true
@@ -70,14 +70,24 @@ func (c *Core) removeLostVoters() (isDone bool) {
 	return false
 }
 
+// listNeededDemotedVoters returns the fewest demoted responders that make the others a majority. So all of the others store
+// the removals. One that lacked them could later elect, with the lost voters and an old disk, without the demoted ones.
+func (c *Core) listNeededDemotedVoters(complete *recovery.Poll, candidateID NodeID) []NodeID {
+	demotedIDs, neededCount := complete.RankDemotedResponders(c.isExcludedFromQuorums, candidateID)
+	if neededCount > 0 && !c.enforcesRule(ruleFewestDemotedVoters) {
+		return demotedIDs
+	}
+	return demotedIDs[:neededCount]
+}
+
 // listFullDisksBlockingRemoval returns the exhausted responders of a poll with lost voters, unless the other responders can commit the barrier of candidateID.
 // That barrier would otherwise wait for a lost voter to return, which would commit its own removal and leave a full disk in every quorum.
 func (c *Core) listFullDisksBlockingRemoval(complete *recovery.Poll, candidateID NodeID) (exhaustedIDs []NodeID) {
 	var storingCount int
-	countsDemotedVoter := complete.NeedsDemotedVoter(c.isExcludedFromQuorums)
+	neededDemotedIDs := c.listNeededDemotedVoters(complete, candidateID)
 	for _, id := range complete.ListResponders() {
 		switch {
-		case c.isExcludedFromQuorums(id) && !countsDemotedVoter:
+		case c.isExcludedFromQuorums(id) && !slices.Contains(neededDemotedIDs, id):
 		case complete.Responses[id].IsDiskExhausted && id != candidateID:
 			exhaustedIDs = append(exhaustedIDs, id)
 		default:
@@ -107,7 +117,7 @@ func (c *Core) isLastEntrySuperseded() bool {
 
 // isRemovingBesideDemotedVoter runs on the leader.
 func (c *Core) isRemovingBesideDemotedVoter() bool {
-	return c.leading.countsDemotedVoter && len(c.leading.lostIDs) > 0
+	return len(c.leading.countedDemotedIDs) > 0 && len(c.leading.lostIDs) > 0
 }
 
 // withholdCommitIndex lets no follower apply an entry that needed the demoted voter, until this leader has applied its barrier and so has recorded it.

@@ -25,9 +25,15 @@ type declaration struct {
 
 // startDeclaration returns once the first of the holders has accepted the declaration.
 func startDeclaration(s *simulation, m []*machine) *declaration {
+	return startDeclarationWith(s, m, len(m)/2, 1)
+}
+
+// startDeclarationWith divides m into holders, demoted voters and lost voters.
+func startDeclarationWith(s *simulation, m []*machine, holderCount, demotedCount int) *declaration {
 	s.keepsRecords = true
-	d := &declaration{simulation: s, holders: m[:len(m)/2], demoted: m[len(m)/2], lost: m[len(m)/2+1:]}
-	s.killAndWaitForDemotion(d.demoted)
+	demoted := m[holderCount:][:demotedCount]
+	d := &declaration{simulation: s, holders: m[:holderCount], demoted: demoted[0], lost: m[holderCount+demotedCount:]}
+	s.killAndWaitForDemotion(demoted...)
 	m[0].commitWrites(10, 10)
 	s.runFor(electionTime)
 	applyToAll((*machine).kill, d.lost...)
@@ -36,7 +42,7 @@ func startDeclaration(s *simulation, m []*machine) *declaration {
 	}
 	d.earlierProposal = m[0].propose(10)
 	s.runFor(3 * electionTime)
-	d.demoted.start()
+	applyToAll((*machine).start, demoted...)
 	var lostIDs []NodeID
 	for _, lost := range d.lost {
 		lostIDs = append(lostIDs, lost.id)
@@ -164,7 +170,11 @@ func fillDiskDuringDeclaration(s *simulation, m []*machine) {
 func runDeclarationSchedule(s *simulation) (isRemoved bool) {
 	s.demotionTicks = electionTicks
 	s.startWithLeader(s.machines[0])
-	d := startDeclaration(s, s.machines)
+	holderCount, demotedCount := len(s.machines)/2, 1
+	if holderCount == 2 && s.isChosen(50) {
+		holderCount, demotedCount = 1+s.random.IntN(2), 2
+	}
+	d := startDeclarationWith(s, s.machines, holderCount, demotedCount)
 	s.faultPercent = []int{0, 0, 1, 3}[s.random.IntN(4)]
 	leader, historyLength := d.holders[0], len(s.history)
 	d.runDeclarationUntil(3*electionTime, leader.isLeader)

@@ -24,8 +24,8 @@ type unanimousCampaign struct {
 	// incarnations has one element for each such voter, this member included.
 	incarnations map[NodeID]uint64
 	grants       map[NodeID]*raftpb.Message
-	// needsDemotedVoter is true if the voters that an operator has not declared lost are a majority only with the demoted one.
-	needsDemotedVoter bool
+	// neededDemotedIDs are the demoted voters without which those that an operator has not declared lost are no majority.
+	neededDemotedIDs []NodeID
 	// lostIDs are the declared voters that have missed the poll.
 	lostIDs []NodeID
 }
@@ -146,7 +146,7 @@ func (c *Core) concludePoll(current *recovery.Poll) {
 	c.Logger.Info("starting a unanimous election because verified voters with disk space are not a majority", "term", highestTerm+2)
 	c.recovery.campaign = &unanimousCampaign{
 		term: highestTerm + 2, incarnations: current.Incarnations, grants: map[NodeID]*raftpb.Message{},
-		needsDemotedVoter: current.NeedsDemotedVoter(c.isExcludedFromQuorums), lostIDs: current.ListLostVoters(),
+		neededDemotedIDs: c.listNeededDemotedVoters(current, c.id), lostIDs: current.ListLostVoters(),
 	}
 	c.campaignAbove(highestTerm)
 	c.recoverAfterUnanimousVote()
