@@ -62,10 +62,11 @@ type Monitor struct {
 // link is what a Monitor knows of another voter.
 type link struct {
 	// roundTrip runs from the oldest probe that is unanswered.
-	roundTrip   delayMeter
-	lastProbeAt int64
-	report      Report
-	reportedAt  int64
+	roundTrip       delayMeter
+	lastProbeAt     int64
+	report          Report
+	reportedAt      int64
+	lowestRoundTrip lowestRoundTrip
 }
 
 // NewMonitor returns a Monitor that has measured nothing.
@@ -238,7 +239,7 @@ func (m *Monitor) getRoundTrip(id NodeID) Delay {
 
 // computeScore requires state.VoterIDs.
 func (m *Monitor) computeScore(state MemberState) Score {
-	score := Score{IsDiskLow: state.IsDiskLow, IsDiskExhausted: state.IsDiskExhausted}
+	score := Score{IsDiskLow: state.IsDiskLow, IsDiskExhausted: state.IsDiskExhausted, Distance: m.GetDistance(state.VoterIDs)}
 	delays, voteCount := make([]Delay, len(state.VoterIDs)), 1
 	for i, id := range state.VoterIDs {
 		if id == m.config.ID {

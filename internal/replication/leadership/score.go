@@ -14,7 +14,8 @@ type Score struct {
 	IsDiskLow       bool `json:",omitempty"`
 	IsDiskExhausted bool `json:",omitempty"`
 	// HasElectableMajority is true if a majority would vote for this voter, or could send it the missing entries without the leader.
-	HasElectableMajority bool `json:",omitempty"`
+	HasElectableMajority bool     `json:",omitempty"`
+	Distance             Distance `json:",omitzero"`
 }
 
 // Reason says why a voter would be a better leader than the current one.
@@ -27,6 +28,7 @@ const (
 	ReasonSlow         Reason = "commits are slow"
 	ReasonLostRequests Reason = "large messages of a voter do not arrive; check the MTU"
 	ReasonDiskSpace    Reason = "the disk is nearly full"
+	ReasonDistance     Reason = "the successor is nearer to the other voters"
 )
 
 func (r Reason) isUrgent() bool { return r == ReasonStalled || r == ReasonDiskSpace }
@@ -48,6 +50,8 @@ func (t timing) compareScores(leader, candidate Score) Reason {
 		return ReasonDiskSpace
 	case candidate.FailedInboundCount < leader.FailedInboundCount:
 		return ReasonLostRequests
+	case candidate.Distance.isMuchNearer(leader.Distance) && candidate.IsDiskLow == leader.IsDiskLow && candidate.FailedOutboundCount <= leader.FailedOutboundCount:
+		return ReasonDistance
 	default:
 		return reasonNone
 	}
@@ -58,5 +62,6 @@ func (t timing) isPreferredSuccessor(a, b Score) bool {
 	if isBetter, isWorse := t.compareScores(b, a) != reasonNone, t.compareScores(a, b) != reasonNone; isBetter || isWorse {
 		return isBetter
 	}
-	return cmp.Or(cmp.Compare(a.FailedOutboundCount, b.FailedOutboundCount), cmp.Compare(a.Commit.MaxTicks, b.Commit.MaxTicks)) < 0
+	return cmp.Or(cmp.Compare(a.FailedOutboundCount, b.FailedOutboundCount), cmp.Compare(a.Commit.MaxTicks, b.Commit.MaxTicks),
+		cmp.Compare(b.Distance.VoterCount, a.Distance.VoterCount), cmp.Compare(a.Distance.MeanWrite, b.Distance.MeanWrite)) < 0
 }

@@ -1,7 +1,9 @@
 package leadership
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -56,4 +58,27 @@ func TestBackoffDoublesAndExpires(t *testing.T) {
 	}
 	require.Equal(t, 3, third.getLevel(480*testElectionTicks-1, testElectionTicks))
 	require.Zero(t, third.getLevel(480*testElectionTicks, testElectionTicks))
+}
+
+func TestOnlyTheDistantSiteOfThreeLosesTheLeadership(t *testing.T) {
+	// Voter i is in site i%3.
+	roundTripsBySite := [3][3]time.Duration{{0, 30, 50}, {30, 0, 70}, {50, 70, 0}}
+	voterIDs := []NodeID{3, 4, 5, 6, 7}
+	var distances [3]Distance
+	for site := range distances {
+		monitor := NewMonitor(Config{ID: voterIDs[site], ElectionTicks: 40}, nil)
+		for range minRoundTripSampleCount {
+			require.Zero(t, monitor.GetDistance(voterIDs))
+			for _, id := range slices.Delete(slices.Clone(voterIDs), site, site+1) {
+				monitor.ObserveRoundTrip(id, roundTripsBySite[site][id%3]*time.Millisecond)
+			}
+		}
+		distances[site] = monitor.GetDistance(voterIDs)
+	}
+	require.Equal(t, Distance{VoterCount: 5, Majority: 30 * time.Millisecond, MeanWrite: 52 * time.Millisecond}, distances[0])
+	for leaderSite, leader := range distances {
+		for site, candidate := range distances {
+			require.Equal(t, leaderSite == 2 && site != 2, candidate.isMuchNearer(leader), "from site %d to site %d", leaderSite, site)
+		}
+	}
 }

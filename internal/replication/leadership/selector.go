@@ -10,6 +10,8 @@ type Follower struct {
 	IsCurrent bool
 	// HasMoreDiskSpace compares the voter with the leader.
 	HasMoreDiskSpace bool
+	// Distance is the voter's last report of it.
+	Distance Distance
 }
 
 // Transfer is a decision to make Successor the leader.
@@ -75,8 +77,13 @@ func (s *Selector) Tick(followers []Follower) (Action, Transfer) {
 	if s.transfer.Successor != 0 {
 		return s.advanceTransfer(state), s.transfer
 	}
+	// The scores then show whether a nearer voter is as healthy as the leader.
+	var ownDistance Distance
+	if s.accepted == nil && m.backoff.allowsTransfer(m.now, m.electionTicks, ReasonDistance) {
+		ownDistance = m.GetDistance(state.VoterIDs)
+	}
 	for _, follower := range followers {
-		if follower.HasMoreDiskSpace {
+		if follower.HasMoreDiskSpace || follower.Distance.isMuchNearer(ownDistance) {
 			m.requestMeasurement()
 		}
 	}

@@ -166,6 +166,8 @@ func (t *Transport) receiveMessages(r *remote, request hello, connection net.Con
 		probeRequests = t.options.LinkObserver.GetLinkProbeRequests()
 	}
 	t.group.Go(func() { t.sendPings(activity, startTime, probeRequests, done) })
+	// A new connection may have another route.
+	r.minRoundTrip.discardSamples()
 	var estimator delayEstimator
 	reader := bufio.NewReaderSize(activity, readBufferBytes)
 	var messages [][]byte

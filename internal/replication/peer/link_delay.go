@@ -30,20 +30,23 @@ func (m *windowedMinimum) addValue(now, value time.Duration) (excess time.Durati
 	return value - min(m.current, m.previous)
 }
 
-// sharedMinimum is a windowedMinimum for concurrent use. The zero value is ready to use.
+// sharedMinimum is a windowedMinimum for concurrent use. Its first use must be discardSamples.
 type sharedMinimum struct {
 	mutex     sync.Mutex
 	startTime time.Time
 	minimum   windowedMinimum
 }
 
+func (m *sharedMinimum) discardSamples() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.startTime, m.minimum = time.Now(), windowedMinimum{}
+}
+
 // addSample returns the minimum, which includes sample.
 func (m *sharedMinimum) addSample(sample time.Duration) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.startTime.IsZero() {
-		m.startTime = time.Now()
-	}
 	return sample - m.minimum.addValue(time.Since(m.startTime), sample)
 }
 

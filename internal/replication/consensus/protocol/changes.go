@@ -258,6 +258,7 @@ func (c *Core) sendStatus() {
 	}
 	if c.known.IsVoter(c.id) {
 		status.SnapshotBytes, status.HeardIDs, status.HasDemotionUptime = c.retention.snapshotBytes, c.listHeardVoters(), c.now >= c.DemotionTicks
+		status.Distance = c.health.monitor.GetDistance(c.known.GetVoterIDs())
 	}
 	status.MaxFormat, status.Epoch = c.MaxFormat, c.recovery.epoch
 	status.Credit = c.diskCredit
@@ -279,6 +280,7 @@ func (c *Core) handleFollowerStatus(from NodeID, status followerStatus) {
 	process.isVerified = process.isVerified || status.IsVerified
 	process.appliedIndex = max(process.appliedIndex, status.AppliedIndex)
 	process.maxFormat, process.heardIDs, process.hasDemotionUptime = status.MaxFormat, status.HeardIDs, status.HasDemotionUptime
+	process.distance = status.Distance
 	c.recordDiskReport(from, status)
 	c.suspension.arbiter.SetReport(from, status.Suspension, c.now)
 	c.updateSuspension()

@@ -222,6 +222,7 @@ func (c *Core) HandleConnected(id NodeID) {
 func (c *Core) HandleRoundTrip(id NodeID, minRoundTrip time.Duration) {
 	c.setPeerConnected(id, true)
 	c.recordHeardPeer(id)
+	c.health.monitor.ObserveRoundTrip(id, minRoundTrip)
 	c.pacing.SetRoundTrip(id, minRoundTrip)
 	c.updatePacing()
 }
@@ -240,6 +241,7 @@ func (c *Core) setPeerConnected(id NodeID, isConnected bool) {
 // HandleDisconnected reports that the connection to id has failed.
 func (c *Core) HandleDisconnected(id NodeID) {
 	c.setPeerConnected(id, false)
+	c.health.monitor.ForgetRoundTrip(id)
 	c.pacing.RemovePeer(id)
 	c.updatePacing()
 	if c.leading != nil {

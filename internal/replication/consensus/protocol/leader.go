@@ -78,9 +78,10 @@ type followerProcess struct {
 	activeUntil  int64
 	isVerified   bool
 	appliedIndex uint64
-	// The next five fields are those of the last status.
+	// The next six fields are those of the last status.
 	replacementBytes, snapshotBytes     int64
 	hasDiscardedData, hasDemotionUptime bool
+	distance                            leadership.Distance
 	heardIDs                            []NodeID
 	// maxFormat is zero until the process has sent a status.
 	maxFormat version.Format

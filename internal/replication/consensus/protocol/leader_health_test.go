@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // With the default flags, a tick is 25 ms and the election timeout 1 s.
@@ -83,4 +85,57 @@ func TestLeaderChosenByOperatorStaysUntilItBecomesSlower(t *testing.T) {
 		s.runWithRequests(8*secondTime, m[1])
 		s.check(!m[0].isLeader(), "the chosen member still leads with a slow disk")
 	})
+}
+
+// electAtDistance makes m[0], which is 20 ms from the other voters, the leader without an operator's choice.
+func electAtDistance(s *simulation, m []*machine) {
+	m[0].distance = longDistance
+	applyToAll((*machine).kill, m...)
+	s.routeIf(routeDrop, func(from, _ *machine, message Message) bool {
+		return from != m[0] && hasRaftType(message, raftpb.MsgPreVote)
+	})
+	s.startAll()
+	m[0].commitWrites(1, 10)
+	s.check(m[0].isLeader(), "the distant voter does not lead")
+	s.router = deliverAll
+}
+
+func (s *simulation) requireStableLeader(leader *machine, duration int64) {
+	term := leader.getCore().term
+	s.runWithRequests(duration, leader)
+	s.check(leader.isLeader() && leader.getCore().term == term, "the leadership has left %s", leader.name)
+}
+
+func TestLeadershipFollowsDistance(t *testing.T) {
+	for name, run := range map[string]func(*simulation, []*machine){
+		"distant leader leaves once": func(s *simulation, m []*machine) {
+			electAtDistance(s, m)
+			s.check(s.runUntil(15*electionTime, func() bool { return m[1].isLeader() || m[2].isLeader() }), "the distant voter still leads")
+			s.requireStableLeader(s.findLeader(), 80*electionTime)
+		},
+		"operator's choice stays": func(s *simulation, m []*machine) {
+			electAtDistance(s, m)
+			s.moveLeadership(m[1])
+			s.moveLeadership(m[0])
+			s.requireStableLeader(m[0], 30*electionTime)
+		},
+		"nearer voters lack disk space": func(s *simulation, m []*machine) {
+			electAtDistance(s, m)
+			applyToAll(func(m *machine) { m.setDiskSpace(DiskSpaceLow) }, m[1:]...)
+			s.requireStableLeader(m[0], 30*electionTime)
+			applyToAll(func(m *machine) { m.setDiskSpace(DiskSpaceAvailable) }, m[1:]...)
+		},
+		"queues are no distance": func(s *simulation, m []*machine) {
+			electAtDistance(s, m)
+			m[0].distance = 0
+			s.runFor(electionTime)
+			m[0].linkDelay = longDistance
+			s.requireStableLeader(m[0], 30*electionTime)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, 3, run)
+		})
+	}
 }

@@ -61,6 +61,7 @@ func (c *Core) listPossibleSuccessors() (followers []leadership.Follower) {
 			progress, _ := c.getProgress(id)
 			followers = append(followers, leadership.Follower{
 				ID: id, IsCurrent: progress.Match >= c.commit, HasMoreDiskSpace: c.leading.getFollower(id).diskSpace.space < c.diskSpace,
+				Distance: c.leading.getFollower(id).process.distance,
 			})
 		}
 	}

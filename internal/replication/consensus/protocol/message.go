@@ -120,6 +120,8 @@ type followerStatus struct {
 	// HeardIDs are the voters that this voter has heard within Config.DemotionTicks. HasDemotionUptime is true once its process has run for that long.
 	HeardIDs          []NodeID `json:",omitempty"`
 	HasDemotionUptime bool     `json:",omitempty"`
+	// Distance is that of a voter.
+	Distance leadership.Distance `json:",omitzero"`
 	// Suspension makes the leader refuse requests.
 	Suspension identity.Report `json:",omitzero"`
 	// Attributes is set while the cluster state lacks the sender's name or client URLs.
