@@ -23,8 +23,6 @@ const (
 	minOverlapInterval = time.Millisecond
 	// maxOverlapInterval also applies on short links, when full queues or a slow disk delay a round.
 	maxOverlapInterval = 2 * entryInterval
-	// maxLagIntervalCount lets three rounds start together after a pause.
-	maxLagIntervalCount = 1
 	// processingTimeWeight is the weight of roundHistory.processingTime against a new sample.
 	processingTimeWeight = 4
 )
@@ -54,8 +52,6 @@ type Clock interface {
 // roundHistory times one round of its kind at a time.
 type roundHistory struct {
 	lastStartTime time.Time
-	// nextOverlapTime advances by one interval with each round. It may lag, so that a light load never waits.
-	nextOverlapTime time.Time
 	// sampleStartTime is that of the round sampleID, or zero once it is complete.
 	sampleStartTime time.Time
 	sampleID        uint64
@@ -122,9 +118,6 @@ func (s *Scheduler) RecordRequest() { s.entries.recordRequest(s.clock.GetTime())
 func (s *Scheduler) RecordStart(kind RoundKind, id uint64) {
 	history := &s.rounds[kind]
 	history.lastStartTime = s.clock.GetTime()
-	interval := s.getOverlapInterval(kind)
-	advance := history.nextOverlapTime.Add(interval).Sub(history.lastStartTime)
-	history.nextOverlapTime = history.lastStartTime.Add(min(max(advance, -maxLagIntervalCount*interval), interval))
 	if history.sampleStartTime.IsZero() {
 		history.sampleStartTime, history.sampleID = history.lastStartTime, id
 	}
@@ -145,25 +138,25 @@ func (s *Scheduler) RecordCompletion(kind RoundKind, lastID uint64) {
 // ResetRounds forgets all rounds, after a change of the leader.
 func (s *Scheduler) ResetRounds() { s.rounds = [roundKindCount]roundHistory{} }
 
-// getOverlapInterval returns the mean time between overlapping rounds on long links.
+// getOverlapInterval returns the time after which a round starts although its predecessor is incomplete.
 // Only the wait for the links is worth overlapping: while rounds wait for CPUs or disks, more of them would slow each other.
 func (s *Scheduler) getOverlapInterval(kind RoundKind) time.Duration {
+	if !s.HasLongLinks() {
+		return maxOverlapInterval
+	}
 	return min(max(s.roundTrip/roundsPerRoundTrip, s.rounds[kind].processingTime/2, minOverlapInterval), maxOverlapInterval)
 }
 
 // IsDue reports whether a round for which work waits should start now. If not, it sets the timer.
 func (s *Scheduler) IsDue(kind RoundKind, isPreviousComplete bool) bool {
-	var dueTime time.Time
-	switch history := &s.rounds[kind]; {
-	case isPreviousComplete && kind == Entry && s.entries.isPacing && !s.HasLongLinks():
-		dueTime = history.lastStartTime.Add(entryInterval)
-	case isPreviousComplete:
-		return true
-	case s.HasLongLinks():
-		dueTime = history.nextOverlapTime
-	default:
-		dueTime = history.lastStartTime.Add(maxOverlapInterval)
+	interval := s.getOverlapInterval(kind)
+	if isPreviousComplete {
+		if kind != Entry || !s.entries.isPacing || s.HasLongLinks() {
+			return true
+		}
+		interval = entryInterval
 	}
+	dueTime := s.rounds[kind].lastStartTime.Add(interval)
 	if !s.clock.GetTime().Before(dueTime) {
 		return true
 	}
