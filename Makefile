@@ -14,7 +14,7 @@ SEAWEEDFS_VERSION := 4.18
 KUBE_APISERVERS ?= bin/kube-apiserver-1.34 bin/kube-apiserver-1.37
 # The arguments of `make storm`, such as STORM_FLAGS=production. By default, 100 controllers each list 300 MB from members of 256 MiB.
 STORM_FLAGS ?= --scale=0.05 --prefixes=1 --controllers=100 --memory-limit=256MiB --warm-up=5s
-# The arguments of `make migration-fault-test`. Each parallel case preallocates up to 1.6 GiB of disk space.
+# The arguments of `make migration-fault-test`.
 MIGRATION_FAULT_FLAGS ?= -parallel 12 -fault-seed 0
 # The archives that `make dist` builds, as GOOS-GOARCH.
 DIST_PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
@@ -56,7 +56,6 @@ SIMULATION_PACKAGES = $(shell go list ./internal/read/... ./internal/resource/..
 PROTOCOL_PACKAGE = $(shell go list ./internal/replication/consensus/protocol)
 
 # The simulations occupy every core. The other packages run members with real timeouts, so they follow.
-# Each member preallocates 256 MiB of disk space, which -parallel limits.
 unit-test:
 	$(MAKE) --no-print-directory -j 2 protocol-test simulation-test
 	go test $(TEST_FLAGS) -timeout 40m -p 8 -parallel 16 $(filter-out $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGES) $(PROTOCOL_PACKAGE),$(shell go list ./...))
@@ -73,9 +72,8 @@ cluster-test: bin/etcd bin/etcdctl bin/etcdutl bin/levee-0.1.0 bin/levee-0.2.0 b
 	go test $(TEST_FLAGS) -timeout 40m -p 2 $(CLUSTER_PACKAGES)
 
 # test/kubernetes is a module of its own. -count=1, because go test does not know that its results depend on bin/levee.
-KUBERNETES_TEST := LEVEE_TEST_BINARY=$(CURDIR)/bin/levee go test -C test/kubernetes -count=1
+KUBERNETES_TEST := LEVEE_TEST_SMALL_DISK_RESERVE=1 LEVEE_TEST_BINARY=$(CURDIR)/bin/levee go test -C test/kubernetes -count=1
 
-# Each parallel case reserves 768 MiB of disk space.
 kubernetes-test: build
 	$(KUBERNETES_TEST) -parallel 16 ./storage
 

@@ -36,6 +36,15 @@ func deriveDiskLimits(fileSystemBytes uint64) diskLimits {
 	}
 }
 
+// deriveTestDiskLimits changes only the reserve, and only on a large file system, so the tests of full disks have the real one.
+func deriveTestDiskLimits(fileSystemBytes uint64) diskLimits {
+	limits := deriveDiskLimits(fileSystemBytes)
+	if fileSystemBytes > fullScaleBytes {
+		limits.baseReserveBytes = limits.reserveFileBytes
+	}
+	return limits
+}
+
 // getNextSpace leaves each state at a higher threshold than it enters it.
 func (l diskLimits) getNextSpace(previous consensus.DiskSpace, usage diskUsage) consensus.DiskSpace {
 	switch {

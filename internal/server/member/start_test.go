@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -20,7 +21,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"levee.example/levee/internal/server/member"
+	"levee.example/levee/internal/server/member/config"
 	"levee.example/levee/internal/server/member/membertest"
+	"levee.example/levee/internal/storage/reserve"
 	"levee.example/levee/internal/tools/localcluster"
 )
 
@@ -163,4 +167,24 @@ func TestTrustDiskAppliesToOneRecovery(t *testing.T) {
 	requireTrustAfterReboot(false, "--trust-disk")
 	requireTrustAfterReboot(false)
 	requireTrustAfterReboot(true, "--trust-disk")
+}
+
+func TestOnlyATestMemberHasASmallDiskReserve(t *testing.T) {
+	t.Parallel()
+	m := membertest.New(t, "a")
+	countReserveFiles := func() int {
+		entries, err := os.ReadDir(filepath.Join(m.DataDirectory, reserve.DirectoryName))
+		require.NoError(t, err)
+		return len(entries)
+	}
+	membertest.StartMembers([]*membertest.Member{m})
+	m.Stop()
+	require.Less(t, countReserveFiles(), 5)
+
+	settings, err := config.Parse(m.Arguments...)
+	require.NoError(t, err)
+	running, err := member.Start(settings, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.NoError(t, running.Stop())
+	require.GreaterOrEqual(t, countReserveFiles(), 64)
 }

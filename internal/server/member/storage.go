@@ -52,7 +52,11 @@ func (m *Member) openStorage() error {
 	if err != nil {
 		return err
 	}
-	disk, err := space.OpenDisk(vfs.Default, m.settings.DataDirectory, m.logger)
+	openDisk := space.OpenDisk
+	if m.settings.HasSmallDiskReserve {
+		openDisk = space.OpenTestDisk
+	}
+	disk, err := openDisk(vfs.Default, m.settings.DataDirectory, m.logger)
 	if err != nil {
 		return errors.Join(err, directory.Close())
 	}

@@ -29,7 +29,7 @@ const (
 	BudgetBytes = 128 << 20
 	// Timeout limits every wait. It is far above what a loaded machine needs.
 	Timeout = 2 * time.Minute
-	// maxParallelClusterCount bounds the disk space: each member reserves 256 MiB.
+	// maxParallelClusterCount bounds the load of the member processes.
 	maxParallelClusterCount = 8
 )
 

@@ -83,6 +83,9 @@ type Config struct {
 	CorruptGeneration string
 	// LogFileSystem has no flag. It is nil unless a test injects faults into the log's files.
 	LogFileSystem vfs.FS
+	// HasSmallDiskReserve has no flag. Tests set it, or $LEVEE_TEST_SMALL_DISK_RESERVE=1, to save 252 MiB
+	// for each member. Such a member may not survive a full disk. See journal/test-disk-space.md.
+	HasSmallDiskReserve bool
 
 	// peersInheritLists means that RestrictSharedAuthority has set PeerTLS.CRLFile.
 	peersInheritLists bool

@@ -39,6 +39,7 @@ func (c *Config) Resolve(flags *pflag.FlagSet, environment []string) (notices []
 		}
 		*c, flags, notices = *fileConfig, fileFlags, append(notices, fileNotices...)
 	}
+	c.HasSmallDiskReserve = slices.Contains(environment, "LEVEE_TEST_SMALL_DISK_RESERVE=1")
 	flagNotices, errs := checkInapplicableFlags(flags)
 	errs = append(errs, c.checkDefaultDirectory())
 	c.applyDefaults()

@@ -104,7 +104,7 @@ func StartMembers(members []*Member, arguments ...string) {
 func (m *Member) Start() {
 	settings, err := config.Parse(m.Arguments...)
 	require.NoError(m.t, err)
-	settings.LogFileSystem = m.LogFileSystem
+	settings.LogFileSystem, settings.HasSmallDiskReserve = m.LogFileSystem, true
 	logger := slog.New(slog.NewTextHandler(m.logOutput, &slog.HandlerOptions{Level: slog.Level(settings.LogLevel)}))
 	m.running, err = member.Start(settings, logger.With("member", m.Name))
 	require.NoError(m.t, err)

@@ -13,6 +13,9 @@ import (
 // binary built with other flags, such as -race.
 const PathVariable = "LEVEE_TEST_BINARY"
 
+// Every member that a test starts inherits this, also through levee-bench or `levee dev`. See config.Config.HasSmallDiskReserve.
+func init() { _ = os.Setenv("LEVEE_TEST_SMALL_DISK_RESERVE", "1") } // It fails only for an invalid name.
+
 // BuildUnlessProvided returns the value of PathVariable, or else the path of a binary that it builds in directory.
 func BuildUnlessProvided(ctx context.Context, directory string) (string, error) {
 	if path := os.Getenv(PathVariable); path != "" {
