@@ -52,12 +52,13 @@ func TestOnlyLargeChangesOfTheUsableMemoryAreLogged(t *testing.T) {
 
 // simulateFaults runs control for duration beside a process that fills its usable memory, and returns the lowest and the last usable bytes.
 func simulateFaults(control *thrashingControl, duration time.Duration, addFaults func(*memoryUsage)) (lowestBytes, lastBytes int64) {
-	const availableBytes, floorBytes = 1000 * mebibyte, 350 * mebibyte
-	usage := memoryUsage{anonymousBytes: availableBytes * processPercent / 100, majorFaultCount: control.majorFaultCount, mappedFileBytes: 10 * mebibyte}
+	const availableBytes = 1000 * mebibyte
+	usage := memoryUsage{anonymousBytes: availableBytes * processPercent / 100, majorFaultCount: control.majorFaultCount, mappedFileBytes: 10 * mebibyte, liveBytes: 245 * mebibyte}
 	lowestBytes = availableBytes
 	for range duration / monitorInterval {
+		usage.runtimeBytes = usage.anonymousBytes
 		addFaults(&usage)
-		lastBytes = control.limitUsableBytes(control.measurementTime.Add(monitorInterval), usage, availableBytes, floorBytes)
+		lastBytes = control.limitUsableBytes(control.measurementTime.Add(monitorInterval), usage, availableBytes)
 		lowestBytes, usage.anonymousBytes = min(lowestBytes, lastBytes), lastBytes*processPercent/100
 	}
 	return lowestBytes, lastBytes
@@ -74,7 +75,7 @@ func TestThrashingLowersTheUsableMemoryUntilItEnds(t *testing.T) {
 	require.Greater(t, lowestBytes*processPercent/100, int64(400*mebibyte))
 
 	lowestBytes, _ = simulateFaults(&control, time.Minute, func(usage *memoryUsage) { usage.majorFaultCount += 100 })
-	require.EqualValues(t, 350*mebibyte, lowestBytes)
+	require.EqualValues(t, 350*mebibyte, lowestBytes, "the live memory must fit")
 	_, lastBytes := simulateFaults(&control, time.Minute, func(*memoryUsage) {})
 	require.EqualValues(t, 1000*mebibyte, lastBytes)
 }

@@ -90,7 +90,7 @@ func (m *monitor) measureMemory() (allowed allowance, usage memoryUsage) {
 		otherBytes := m.plan.getOtherProcessBytes(usage, allowed.budgetBytes)
 		allowed.otherProcessBytes, m.otherProcessBytes = min(otherBytes, m.otherProcessBytes), otherBytes
 	}
-	usage.usableBytes = m.thrashing.limitUsableBytes(time.Now(), usage, allowed.getAvailableBytes(), max(m.plan.unshrinkableBytes, minUsableBytes))
+	usage.usableBytes = m.thrashing.limitUsableBytes(time.Now(), usage, allowed.getAvailableBytes())
 	allowed.usableBytes, allowed.isThrashing = usage.usableBytes, m.thrashing.isThrashing()
 	return allowed, usage
 }

@@ -13,6 +13,9 @@ const (
 	// In each ceilingInterval the ceiling falls by ceilingDecreasePercent of itself, or rises by ceilingIncreasePercent of the budget.
 	ceilingInterval                                = time.Second
 	ceilingDecreasePercent, ceilingIncreasePercent = 5, 2
+	// At most maxLivePercent of the ceiling is live memory. That leaves so little room for garbage that the monitor
+	// withholds memory, which lowers the live memory, but enough that garbage collection does not run all the time.
+	maxLivePercent = 70
 	// ceilingIncreaseDelay is the time without thrashing after which the ceiling rises.
 	ceilingIncreaseDelay = 10 * time.Second
 )
@@ -31,8 +34,8 @@ type thrashingControl struct {
 
 func (c *thrashingControl) isThrashing() bool { return c.excessFaultCount > thrashingFaultCount }
 
-// limitUsableBytes records a measurement, and returns the part of availableBytes to use. It takes nothing below floorBytes.
-func (c *thrashingControl) limitUsableBytes(now time.Time, usage memoryUsage, availableBytes, floorBytes int64) int64 {
+// limitUsableBytes records a measurement, and returns the part of availableBytes to use.
+func (c *thrashingControl) limitUsableBytes(now time.Time, usage memoryUsage, availableBytes int64) int64 {
 	// Faults that make more of the executable resident than ever before are first reads, as after a reboot.
 	if !c.measurementTime.IsZero() && usage.mappedFileBytes <= c.peakMappedFileBytes {
 		addedCount := float64(usage.majorFaultCount-c.majorFaultCount) - toleratedFaultsPerSecond*now.Sub(c.measurementTime).Seconds()
@@ -44,7 +47,7 @@ func (c *thrashingControl) limitUsableBytes(now time.Time, usage memoryUsage, av
 	}
 	if now.Sub(c.ceilingChangeTime) >= ceilingInterval {
 		c.ceilingChangeTime = now
-		c.adjustCeiling(now, usage.anonymousBytes, availableBytes, floorBytes)
+		c.adjustCeiling(now, usage, availableBytes)
 	}
 	if c.ceilingBytes == 0 {
 		return availableBytes
@@ -52,14 +55,15 @@ func (c *thrashingControl) limitUsableBytes(now time.Time, usage memoryUsage, av
 	return min(c.ceilingBytes, availableBytes)
 }
 
-func (c *thrashingControl) adjustCeiling(now time.Time, anonymousBytes, availableBytes, floorBytes int64) {
+func (c *thrashingControl) adjustCeiling(now time.Time, usage memoryUsage, availableBytes int64) {
 	switch {
 	case c.isThrashing():
 		// A ceiling above the budget that the process now fills would release nothing.
-		startBytes := min(anonymousBytes*100/processPercent, availableBytes)
+		startBytes := min(usage.anonymousBytes*100/processPercent, availableBytes)
 		if c.ceilingBytes != 0 {
 			startBytes = min(startBytes, c.ceilingBytes)
 		}
+		floorBytes := max((usage.liveBytes+usage.getForeignBytes())*100/maxLivePercent, minUsableBytes)
 		c.ceilingBytes = max(startBytes*(100-ceilingDecreasePercent)/100, floorBytes)
 	case c.ceilingBytes != 0 && now.Sub(c.thrashingTime) >= ceilingIncreaseDelay:
 		if c.ceilingBytes += availableBytes * ceilingIncreasePercent / 100; c.ceilingBytes >= availableBytes {
