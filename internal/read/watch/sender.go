@@ -67,11 +67,11 @@ type sender struct {
 	outputState
 	pacingState
 
-	state       senderState
-	watchers    map[int64]*watcher
-	nextWatchID int64
+	state senderState
 	// removalCount counts the deletions from watchers since it was allocated.
-	removalCount int
+	removalCount int32
+	watchers     map[int64]*watcher
+	nextWatchID  int64
 	round        round
 	progressState
 	// revocation is nil before the first one.
