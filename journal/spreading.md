@@ -40,5 +40,5 @@ The simulation has five members that send in FIFO order, and 100 lists. The figu
 ## What remains
 
 - A second slow member keeps its share of the streams. So does the only one when all streams begin within its first report, as in `plain`.
-- Running watches never move, and a lagging member still spends CPU time on each refusal. Draining connections would move both, and is the only way behind a TCP balancer.
+- Running watches move only from a member whose apply is over 5 s behind. Such a member still spends CPU time on each refusal. Draining its connections would end that, and is the only way behind a TCP balancer.
 - The signal does not include catch-up, so a member with only watches refuses none.

@@ -17,6 +17,13 @@ import (
 
 const spreadPrefix, spreadKeyCount, spreadPageSize = "/spread/", 1000, 100
 
+func (s *scenario) newStockClient(endpoints ...string) *clientv3.Client {
+	stock, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()})
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { _ = stock.Close() })
+	return stock
+}
+
 func countPagedKeys(ctx context.Context, stock *clientv3.Client, revision int64) (keyCount int, _ error) {
 	for key := spreadPrefix; ; {
 		page, err := stock.Get(ctx, key, clientv3.WithRange(clientv3.GetPrefixRangeEnd(spreadPrefix)), clientv3.WithLimit(spreadPageSize), clientv3.WithRev(revision))
@@ -56,13 +63,7 @@ func TestSlowMemberSendsBulkWorkAwayAndFailsNone(t *testing.T) {
 	s := startScenario(t, 3, noEvictionFlag, noLagTimeoutFlag, "--list-stall-timeout=10m")
 	members := s.getMembersLeaderFirst()
 	slow := members[2]
-	newStockClient := func(endpoints []string) *clientv3.Client {
-		stock, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()})
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = stock.Close() })
-		return stock
-	}
-	writer := newStockClient([]string{members[0].ClientURL})
+	writer := s.newStockClient(members[0].ClientURL)
 	for firstIndex := 0; firstIndex < spreadKeyCount; firstIndex += spreadPageSize {
 		var puts []clientv3.Op
 		for index := range spreadPageSize {
@@ -90,9 +91,9 @@ func TestSlowMemberSendsBulkWorkAwayAndFailsNone(t *testing.T) {
 	}
 	// The readers of the slow member alone keep it busy.
 	readers := []reader{
-		{countPagedKeys, newStockClient([]string{slow.ClientURL})}, {countStreamedKeys, newStockClient([]string{slow.ClientURL})},
-		{countWatchedKeys, newStockClient([]string{slow.ClientURL})}, {countPagedKeys, newStockClient(s.GetEndpoints())},
-		{countStreamedKeys, newStockClient(s.GetEndpoints())}, {countWatchedKeys, newStockClient(s.GetEndpoints())}, {countCachedKeys, nil},
+		{countPagedKeys, s.newStockClient(slow.ClientURL)}, {countStreamedKeys, s.newStockClient(slow.ClientURL)},
+		{countWatchedKeys, s.newStockClient(slow.ClientURL)}, {countPagedKeys, s.newStockClient(s.GetEndpoints()...)},
+		{countStreamedKeys, s.newStockClient(s.GetEndpoints()...)}, {countWatchedKeys, s.newStockClient(s.GetEndpoints()...)}, {countCachedKeys, nil},
 	}
 	stop := s.startLoops(len(readers), func(ctx context.Context, index int) {
 		// A read that has begun is completed, so that a refused one must succeed.
@@ -114,4 +115,37 @@ func TestSlowMemberSendsBulkWorkAwayAndFailsNone(t *testing.T) {
 	}
 	require.NoError(t, slow.SetCPULimit(0))
 	stop()
+}
+
+func TestWatchLeavesAMemberThatFallsEverFurtherBehind(t *testing.T) {
+	s := startScenario(t, 3, noLagTimeoutFlag, longLogFlag)
+	members := s.getMembersLeaderFirst()
+	slow, writer := members[2], s.newStockClient(members[0].ClientURL)
+	status, err := slow.GetStatus(s.newContext())
+	require.NoError(t, err)
+	watcher := s.newStockClient(slow.ClientURL)
+	responses := watcher.Watch(s.newContext(), "/watched", clientv3.WithCreatedNotify())
+	require.True(t, (<-responses).Created)
+	watcher.SetEndpoints(s.GetEndpoints()...)
+	if err := slow.SetCPULimit(0.03); err != nil {
+		t.Skipf("the test needs cgroups: %v", err)
+	}
+	defer s.startLoops(4, func(ctx context.Context, goroutineIndex int) {
+		puts := []clientv3.Op{clientv3.OpPut("/watched", "")}
+		for index := range 100 {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint("/load/", goroutineIndex, "/", index), ""))
+		}
+		_, _ = writer.Txn(ctx).Then(puts...).Commit() // The watch checks the versions of those that succeed.
+	})()
+	for version, memberID := int64(0), status.Header.MemberId; memberID == status.Header.MemberId; {
+		response, isOpen := <-responses
+		require.True(t, isOpen, "the watch has stayed on the slow member")
+		require.NoError(t, response.Err())
+		for _, event := range response.Events {
+			version++
+			require.Equal(t, version, event.Kv.Version)
+			memberID = response.Header.MemberId
+		}
+	}
+	require.NoError(t, slow.SetCPULimit(0))
 }

@@ -112,8 +112,9 @@ func (b *Balancer) RefuseStream(client budget.ClientID, request *pb.RangeRequest
 }
 
 // RefuseWatch reports whether the caller must refuse a new watch stream, whose client opens another.
-func (b *Balancer) RefuseWatch(client budget.ClientID) bool {
-	return b.refusesLongCalls() && b.tryRefuse(client, nil, watchRule, b.refusedWatches)
+// isLagging means that the member is far behind a majority.
+func (b *Balancer) RefuseWatch(client budget.ClientID, isLagging bool) bool {
+	return (isLagging || b.refusesLongCalls()) && b.tryRefuse(client, nil, watchRule, b.refusedWatches)
 }
 
 // refusesLongCalls has a lower limit than RefusePage, because such a call stays on its member when the others have become idle.

@@ -1,7 +1,11 @@
 package api
 
 import (
+	"errors"
+	"time"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -12,7 +16,13 @@ import (
 // movesPagesKey is the metadata of a client that has one connection for each member, and sends a page elsewhere after errMemberSlower.
 const movesPagesKey = "levee-moves-pages"
 
-var errMemberSlower = status.Error(codes.Unavailable, "levee: other members serve lists faster; use another member")
+// watchMoveInterval limits how often a lagging member interrupts the watches of a client that has no other.
+const watchMoveInterval = 30 * time.Second
+
+var (
+	errMemberSlower  = status.Error(codes.Unavailable, "levee: other members serve lists faster; use another member")
+	errMemberLagging = errors.New("this member is far behind the others; use another member")
+)
 
 // spreadList returns the refusal of a list that another member should serve, or nil. Only clientv3 is known to repeat one.
 func (s *Server) spreadList(stream Stream, request *pb.RangeRequest, isStreamed bool) error {
@@ -35,11 +45,25 @@ func (s *Server) spreadList(stream Stream, request *pb.RangeRequest, isStreamed 
 
 // spreadWatch returns the refusal of a new watch stream that another member should serve, or nil.
 func (s *Server) spreadWatch(stream Stream) error {
-	if !isClientV3(stream) || getFollowRole(stream) != "" || len(stream.GetMetadata(orderedProgressKey)) > 0 || !s.Balancer.RefuseWatch(stream.GetClientID()) {
+	if !isClientV3(stream) || getFollowRole(stream) != "" || len(stream.GetMetadata(orderedProgressKey)) > 0 ||
+		!s.Balancer.RefuseWatch(stream.GetClientID(), s.Executor.IsLagging(s.stopping)) {
 		return nil
 	}
 	waitForWatchRequest(stream)
 	return errMemberSlower
+}
+
+// newLaggingWatchMover returns a function that runs periodically. It ends the streams of clientv3 while the member is far behind a majority.
+func (s *Server) newLaggingWatchMover() (moveWatches func()) {
+	moves := &rate.Sometimes{Interval: watchMoveInterval}
+	return func() {
+		if s.Executor.IsLagging(s.stopping) {
+			moves.Do(func() {
+				s.Logger.Warn("ending the watches of clientv3, because the member is far behind the others; check its CPU limit and its disk")
+				s.WatchHub.MoveStreams(errMemberLagging)
+			})
+		}
+	}
 }
 
 // sendRange answers a Range or a RangeStream with send, unless another member should.

@@ -104,8 +104,10 @@ func (s *stallState) recordRefusal(watch refusedWatch, now time.Time, maxGap tim
 
 // monitorStalls ends the watches of a stalled member, so that their clients resume on another one.
 func (s *Server) monitorStalls() {
+	moveLaggingWatches := s.newLaggingWatchMover()
 	s.Node.MonitorStalls(s.stopping, s.Store.GetWriterStepCount, func(progress consensus.Progress) {
 		s.redirection.recordSample(s.stopping, progress)
+		moveLaggingWatches()
 		isStalled := progress.IsStalled
 		switch hasChanged := s.stall.recordSample(isStalled, time.Now()); {
 		case hasChanged && isStalled:
