@@ -15,8 +15,8 @@ const (
 	maxRetainedValueBytes = 2 << 10
 	// A slabLocation has 16 bits each for the offset and for the slab's index.
 	slabBytes, maxSlabCount = 1 << 16, 1 << 16
-	// A slab record is its sequence (8 and 4 bytes LE), the value's size (2 bytes LE) and the value.
-	slabRecordHeaderBytes = 14
+	// A slab record is its sequence (8 and 4 bytes LE), the value's size (2 bytes LE), 1 if it is live or else 0, and the value.
+	slabRecordHeaderBytes, liveFlagOffset = 15, 14
 	// mapSlotBytes is the memory of an entry of valueTable.locations, at the lowest load of a growing map.
 	mapSlotBytes = 32
 	// The map's memory is reserved in steps of slotStepCount entries.
@@ -29,7 +29,7 @@ const (
 
 type slabLocation struct{ slabIndex, offsetBytes uint16 }
 
-// slab holds consecutive records. One is live while valueTable.locations refers to it.
+// slab holds consecutive records. valueTable.locations refers to the live ones.
 type slab struct {
 	data      []byte
 	liveBytes int
@@ -104,7 +104,7 @@ func (t *valueTable) addValue(sequence mvcc.Sequence, value []byte) {
 	open := &t.slabs[t.openIndex]
 	t.locations[hash] = slabLocation{uint16(t.openIndex), uint16(len(open.data))}
 	open.data = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(open.data, uint64(sequence.Revision)), sequence.SubRevision)
-	open.data = append(binary.LittleEndian.AppendUint16(open.data, uint16(len(value))), value...)
+	open.data = append(append(binary.LittleEndian.AppendUint16(open.data, uint16(len(value))), 1), value...)
 	open.liveBytes += recordBytes
 	t.liveBytes += recordBytes
 }
@@ -129,6 +129,7 @@ func (t *valueTable) takeValue(sequence mvcc.Sequence, buffer []byte) (_ []byte,
 func (t *valueTable) removeRecordLocked(hash uint32, location slabLocation) {
 	owner := &t.slabs[location.slabIndex]
 	_, record := decodeSlabRecord(owner.data[location.offsetBytes:])
+	record[liveFlagOffset] = 0
 	owner.liveBytes -= len(record)
 	t.liveBytes -= len(record)
 	delete(t.locations, hash)
@@ -138,9 +139,14 @@ func (t *valueTable) removeRecordLocked(hash uint32, location slabLocation) {
 // random, because keys that are rewritten in turn would never hit under FIFO order.
 func (t *valueTable) allocateRecordLocked(recordBytes int) bool {
 	if len(t.locations) == t.slotCount {
-		if t.tryReserveLocked(slotStepCount * mapSlotBytes) {
+		switch {
+		case t.tryReserveLocked(slotStepCount * mapSlotBytes):
 			t.slotCount += slotStepCount
-		} else if len(t.slabs) > 0 {
+		case t.liveBytes < (len(t.slabs)-1)*evictionLiveBytes:
+			// The slabs have grown ahead of their contents, and the map takes over the memory of one.
+			t.removeLastSlabLocked()
+			t.slotCount += slabBytes / mapSlotBytes
+		case len(t.slabs) > 0:
 			t.openIndex = t.random.IntN(len(t.slabs))
 			t.emptySlabLocked(t.openIndex)
 		}
@@ -173,9 +179,8 @@ func (t *valueTable) visitLiveRecordsLocked(slabIndex int, visit func(hash uint3
 	data := t.slabs[slabIndex].data
 	for offsetBytes := 0; offsetBytes < len(data); {
 		sequence, record := decodeSlabRecord(data[offsetBytes:])
-		hash := hashSequence(sequence)
-		if location, exists := t.locations[hash]; exists && location == (slabLocation{uint16(slabIndex), uint16(offsetBytes)}) {
-			visit(hash, record)
+		if record[liveFlagOffset] != 0 {
+			visit(hashSequence(sequence), record)
 		}
 		offsetBytes += len(record)
 	}
@@ -195,6 +200,12 @@ func (t *valueTable) emptySlabLocked(slabIndex int) {
 	t.slabs[slabIndex] = slab{data: t.slabs[slabIndex].data[:0]}
 }
 
+func (t *valueTable) removeLastSlabLocked() {
+	last := len(t.slabs) - 1
+	t.emptySlabLocked(last)
+	t.slabs[last], t.slabs, t.openIndex = slab{}, t.slabs[:last], 0
+}
+
 // setLimit frees the memory above limitBytes.
 func (t *valueTable) setLimit(limitBytes int64) {
 	t.mutex.Lock()
@@ -203,10 +214,7 @@ func (t *valueTable) setLimit(limitBytes int64) {
 		t.locations, t.slotCount, t.slabs, t.liveBytes = map[uint32]slabLocation{}, 0, nil, 0
 	}
 	for t.getUsedBytesLocked() > limitBytes {
-		last := len(t.slabs) - 1
-		t.emptySlabLocked(last)
-		t.slabs[last], t.slabs, t.openIndex = slab{}, t.slabs[:last], 0
-		if len(t.locations) <= t.slotCount/2 {
+		if t.removeLastSlabLocked(); len(t.locations) <= t.slotCount/2 {
 			t.locations, t.slotCount = maps.Collect(maps.All(t.locations)), len(t.locations)
 		}
 	}

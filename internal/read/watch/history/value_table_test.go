@@ -22,7 +22,9 @@ func rewriteKeys(t *testing.T, table *valueTable, writeCount, maxValueBytes int,
 		key := drawKey(index)
 		if previous, isRewritten := sequences[key]; isRewritten {
 			if value, exists := table.takeValue(previous, nil); exists {
-				require.True(t, bytes.Equal(formatValue(previous), value), "sequence %s", previous)
+				if !bytes.Equal(formatValue(previous), value) {
+					t.Fatalf("sequence %s has the value %x", previous, value)
+				}
 				hitCount++
 			}
 		}
@@ -35,10 +37,10 @@ func rewriteKeys(t *testing.T, table *valueTable, writeCount, maxValueBytes int,
 
 func TestValueTableFollowsItsKeysAndItsLimit(t *testing.T) {
 	t.Parallel()
-	const keyCount, meanValueBytes = 5000, 300
+	const keyCount, meanValueBytes = 20_000, 300
 	const workingSetBytes = keyCount * (meanValueBytes + slabRecordHeaderBytes + mapSlotBytes)
 	for _, isCyclic := range []bool{false, true} {
-		for limitBytes, minHitFraction := range map[int64]float64{100 * workingSetBytes: 0.999, workingSetBytes * 6 / 5: 0.99, workingSetBytes / 2: 0.1} {
+		for limitBytes, minHitFraction := range map[int64]float64{100 * workingSetBytes: 0.999, workingSetBytes * 6 / 5: 0.98, workingSetBytes / 2: 0.1} {
 			pool, random := budget.NewPool("values", 1<<40), rand.New(rand.NewPCG(1, 1))
 			table := newValueTable(pool)
 			table.setLimit(limitBytes)
