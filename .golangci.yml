@@ -215,6 +215,7 @@ linters:
             - levee.example/levee/internal/base/stack
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/read/watch/history
+            - levee.example/levee/internal/base/diskio
             - levee.example/levee/internal/base/wire
         lease:
           list-mode: lax

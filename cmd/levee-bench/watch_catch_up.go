@@ -14,8 +14,8 @@ func newWatchCatchUpCommand() *cobra.Command {
 		Use:   "watch-catch-up [flags] [-- SERVER_COMMAND...]",
 		Short: "Measure how fast one member serves watches that start at an old revision",
 		Long: `Watch-catch-up loads one member with 2.5 million objects and 125,000 heartbeat keys,
-and then writes 3.75 million events. Each row starts watches at the first of them,
-with a cold page cache, and verifies every event.
+and then writes 3.75 million events beside one idle watch. Each row starts watches
+at the first of them, with a cold page cache, and verifies every event.
 
 A sparse watch follows 1% of the objects, and 300 of them start together or over
 20 s. The heartbeat watch follows all heartbeat keys with prev_kv. The slow disk

@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/bench/workload"
 )
@@ -46,6 +47,9 @@ func (s *session) writeData(ctx context.Context) (err error) {
 	if _, err := client.Compact(ctx, &pb.CompactionRequest{Revision: s.loadRevision, Physical: true}); err != nil {
 		return err
 	}
+	if err := s.startIdleWatch(ctx, connection); err != nil {
+		return err
+	}
 	loadedCount, startTime := len(s.journal), time.Now()
 	before, err := s.member.GetUsage()
 	if err = errors.Join(err, s.sendBatches(ctx, client, s.generateHistory, historyWriteIDStart)); err != nil {
@@ -53,6 +57,18 @@ func (s *session) writeData(ctx context.Context) (err error) {
 	}
 	after, err := s.member.GetUsage()
 	s.options.OnLoad(LoadResult{len(s.journal) - loadedCount, time.Since(startTime), after.CPUTime - before.CPUTime, after.DiskWriteBytes - before.DiskWriteBytes})
+	return err
+}
+
+// startIdleWatch watches a key that is never written, until connection is closed. A member of a control plane always has watchers.
+func (s *session) startIdleWatch(ctx context.Context, connection *grpc.ClientConn) error {
+	stream, err := pb.NewWatchClient(connection).Watch(ctx)
+	if err == nil {
+		err = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte(s.keyspace.Root + "idle")}}})
+	}
+	if err == nil {
+		_, err = stream.Recv()
+	}
 	return err
 }
 

@@ -131,9 +131,13 @@ func (d *dispatcher) yieldMutex() {
 }
 
 func (d *dispatcher) extendCursorsLocked(group *watcherGroup, first, last mvcc.Sequence) {
+	group.isPreviousBehind = true
 	for _, w := range group.watchers {
 		if w.extendCursor(first, last) {
 			d.addReadyStream(w.stream)
+		}
+		if w.filter.IncludesPrevious && group.isPreviousBehind {
+			group.isPreviousBehind = w.isInFirstCatchUp()
 		}
 	}
 }

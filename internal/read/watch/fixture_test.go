@@ -72,6 +72,7 @@ func newFixture(t testing.TB, options Options) *fixture {
 	options.Cache, options.Registerer = cmp.Or(options.Cache, budget.NewFixedCache(8<<20)), f.registry
 	options.SendPool = cmp.Or(options.SendPool, budget.NewPool("send", 64<<20))
 	options.WatcherPool = cmp.Or(options.WatcherPool, budget.NewPool("watchers", 64<<20))
+	options.SegmentDirectory, options.SegmentPool = "segments", cmp.Or(options.SegmentPool, budget.NewPool("segments", 64<<20))
 	var err error
 	f.hub, err = newTestHub(options)
 	require.NoError(t, err)
@@ -79,6 +80,7 @@ func newFixture(t testing.TB, options Options) *fixture {
 		f.hub.Close()
 		assert.Zero(t, options.SendPool.GetUsedBytes(), "send pool")
 		assert.Zero(t, options.WatcherPool.GetUsedBytes(), "watcher pool")
+		assert.Zero(t, options.SegmentPool.GetUsedBytes(), "segment pool")
 		assert.True(t, f.hub.index.isEmpty(), "interval index")
 		assert.Zero(t, f.hub.spillFiles.getSizeBytes(), "spill files")
 		assert.Empty(t, f.hub.streams)

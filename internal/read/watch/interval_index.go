@@ -21,6 +21,8 @@ type watcherGroup struct {
 	priority uint16
 	// previousWatcherCount counts the watchers that need previous values.
 	previousWatcherCount int32
+	// isPreviousBehind means that all of those were catching up at the last match. They keep previous values for themselves.
+	isPreviousBehind bool
 	// isShared means that the group has several watchers. Senders read it without Hub.mutex.
 	isShared atomic.Bool
 
@@ -123,6 +125,11 @@ func (x *intervalIndex) visitAll(visit func(*watcherGroup)) {
 		visit(group)
 	}
 	x.root.visitAll(visit)
+}
+
+// needsPreviousValues reports whether the dispatcher should keep the values of the group's events.
+func (g *watcherGroup) needsPreviousValues() bool {
+	return g.previousWatcherCount > 0 && !g.isPreviousBehind
 }
 
 func compareRanges(a, b mvcc.KeyRange) int {

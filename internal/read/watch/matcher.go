@@ -97,7 +97,7 @@ func (m *matcher) matchIntervals(index *intervalIndex, types eventTypes) {
 		}
 		m.sortedIndexes = append(m.sortedIndexes, i)
 		if group := index.keys[string(m.events[i].Version.Key)]; group != nil {
-			m.matched.isMember[i], m.previousMatched.isMember[i] = true, m.previousMatched.isMember[i] || group.previousWatcherCount > 0
+			m.matched.isMember[i], m.previousMatched.isMember[i] = true, m.previousMatched.isMember[i] || group.needsPreviousValues()
 			m.addMatches(group, newEventSpan(i))
 		}
 	}
@@ -145,7 +145,7 @@ func (m *matcher) matchSubtree(g *watcherGroup) {
 		}
 		m.addMatches(g, m.computeSpan(m.startRank, endRank))
 		m.matched.addRanks(m.sortedIndexes, m.startRank, endRank)
-		if g.previousWatcherCount > 0 {
+		if g.needsPreviousValues() {
 			m.previousMatched.addRanks(m.sortedIndexes, m.startRank, endRank)
 		}
 	}

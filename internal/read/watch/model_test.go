@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -78,6 +79,7 @@ func TestWatchEqualsWriteHistory(t *testing.T) {
 				BatchSizeBytes:    drawOneOf(random, 100, 700, 8<<10, 0),
 				FragmentSizeBytes: drawOneOf(random, 1, 1000, 0),
 				SendPool:          budget.NewPool("send", drawOneOf[int64](random, 4<<20, 64<<20)),
+				SegmentFS:         vfs.NewMem(),
 				MonitorInterval:   time.Millisecond, ProgressNotifyInterval: time.Nanosecond,
 			})
 			// With one worker, the clients' turns queue.

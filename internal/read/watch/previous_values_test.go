@@ -37,13 +37,33 @@ func TestPreviousValuesComeFromMemoryWithinTheirPool(t *testing.T) {
 func TestCatchUpTakesPreviousValuesFromItsOwnEvents(t *testing.T) {
 	t.Parallel()
 	const keyCount, passCount = 1000, 4
-	f := newFixture(t, Options{PreviousValuePool: budget.NewPool("previous_values", 8<<20), Cache: budget.NewFixedCache(256 << 10), MonitorInterval: 10 * time.Millisecond})
+	f := newFixture(t, Options{PreviousValuePool: budget.NewPool("previous_values", 8<<20), Cache: budget.NewFixedCache(256 << 10), MonitorInterval: time.Hour})
 	for range passCount {
 		f.putKeys("key/", keyCount, 300)
 	}
-	waitUntil(t, func() bool { return f.hub.recentRevision.Load() > f.getRevision() })
+	f.ageHistory()
 	request := newPrefixRequest("key/", 2)
 	request.PrevKv = true
 	require.NoError(t, f.startWatch(request).receiveAll())
 	require.Less(t, f.getCounter("levee_watch_loaded_values_total"), 1.1*passCount*keyCount)
+}
+
+func TestNoValueIsKeptAtTheTailForAWatcherThatIsBehind(t *testing.T) {
+	t.Parallel()
+	pool := budget.NewPool("previous_values", 8<<20)
+	f := newFixture(t, Options{PreviousValuePool: pool, MonitorInterval: time.Hour})
+	f.putKeys("key/", 100, 300)
+	f.ageHistory()
+	releaseWorker := f.occupyCatchUpWorker()
+	request := newPrefixRequest("key/", 2)
+	request.PrevKv = true
+	c := f.startWatch(request)
+	// The first match shows that the watcher is behind.
+	f.Apply(newDelete("key/000000"))
+	f.waitForPublication()
+	f.putKeys("key/", 100, 300)
+	f.waitForPublication()
+	require.Zero(t, pool.GetUsedBytes())
+	releaseWorker()
+	require.NoError(t, c.receiveAll())
 }

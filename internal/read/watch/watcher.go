@@ -48,7 +48,7 @@ type watcher struct {
 	catchUpLoadCount uint8
 	// isQueued reports membership in stream.queue or stream.loadingWatchers, and is protected by stream.mutex.
 	isQueued bool
-	// wasCurrent means that the watcher has had no backlog at some time.
+	// wasCurrent means that the watcher has had no backlog at some time. It changes under stream.mutex or Hub.mutex.
 	wasCurrent bool
 	// isCompacted means that the watcher's next response is its cancellation, unless its keys are unchanged.
 	isCompacted bool
@@ -123,6 +123,13 @@ func (w *watcher) advanceCursor(next mvcc.Sequence) {
 func (w *watcher) isLiveAt(revision mvcc.Revision) bool {
 	hub := w.stream.hub
 	return int64(revision) >= hub.recentRevision.Load() || w.wasCurrent && int64(revision) >= hub.liveRevision.Load() || w.isBackup()
+}
+
+// isInFirstCatchUp reports whether w has never been current, and is not nearly current. The dispatcher may call it.
+func (w *watcher) isInFirstCatchUp() bool {
+	w.stream.mutex.Lock()
+	defer w.stream.mutex.Unlock()
+	return !w.wasCurrent && int64(w.next.Revision) < w.stream.hub.recentRevision.Load()
 }
 
 // isCatchUpAt reports whether sending the events of revision to w is bulk work.

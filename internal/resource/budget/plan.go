@@ -77,7 +77,7 @@ type Plan struct {
 	ProbeConnections *Pool
 	// Each class of RPC has its own pools, so that an overloaded class leaves the others working.
 	Reads, Writes, Watches, Control, Renewals, Health, Logins RequestPools
-	Watchers, PreviousValues                                  *Pool
+	Watchers, PreviousValues, WatchSegments                   *Pool
 	ListSend                                                  *Pool
 	WatchSend                                                 *Pool
 	// RangeSort is apart from ListSend, so that a sort never holds memory of the pool that it waits for.
@@ -227,6 +227,7 @@ func NewPlan(totalBytes, maxMessageBytes int64) (*Plan, error) {
 	// An event may have a value and its previous value.
 	p.WatchSend = addPool("watch_send", Transient, 0.25, 2*maxMessageBytes+128<<10)
 	p.PreviousValues = p.AddPool("previous_values", Resident, 0, 0)
+	p.WatchSegments = p.AddPool("watch_segments", Resident, 0, 0)
 	p.WriteBuffers = p.AddPool("write_buffers", Transient, 0, 0)
 	p.NestedMessages = p.AddPool("nested_messages", Transient, 0, 0)
 	p.RangeSort = addPool("range_sort", Transient, 0.1, 1<<20)

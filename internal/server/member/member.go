@@ -282,6 +282,7 @@ func (m *Member) startServices(applier *apply.Applier, timers *lease.Timers) (*a
 		Store: store, Cache: plan.WatchCache, SendPool: plan.WatchSend, WatcherPool: plan.Watchers, PreviousValuePool: plan.PreviousValues, Scheduler: m.scheduler,
 		CreateSpillFile: m.storage.directory.CreateUnlinkedFile, GetSpareDiskBytes: m.storage.disk.GetSpareBytes, GetImportedRevision: applier.GetImportedRevision,
 		ProgressNotifyInterval: settings.ProgressNotifyInterval, StallTimeout: settings.WatchStallTimeout, LagTimeout: settings.WatchLagTimeout,
+		SegmentFS: m.storage.directory.GetFS(), SegmentDirectory: m.storage.directory.GetSegmentPath(), SegmentPool: plan.WatchSegments,
 		SummaryStorage: m.storage.directory, Logger: m.logger, Registerer: m.registry,
 	})
 	if err != nil {

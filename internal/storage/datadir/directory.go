@@ -26,6 +26,7 @@ const (
 	formatPrefix     = "levee-format-"
 	generationPrefix = "generation-"
 	temporaryPrefix  = "temporary-"
+	segmentsName     = "watch-segments"
 	quarantinePrefix = "corrupt-"
 
 	// LogName and StoreName are the subdirectories of a generation.
@@ -101,6 +102,11 @@ func (d *Directory) lockAndRecover() error {
 	}
 	if err := d.removeEntries(temporaryPrefix, func(uint64) bool { return true }); err != nil {
 		return err
+	}
+	if slices.Contains(names, segmentsName) {
+		if err := d.fs.RemoveAll(d.GetSegmentPath()); err != nil {
+			return err
+		}
 	}
 	generations := parseNumbers(names, generationPrefix)
 	if len(generations) == 0 {
@@ -238,6 +244,9 @@ func (d *Directory) removeEntries(prefix string, isSelected func(number uint64) 
 	}
 	return diskio.SyncDirectory(d.fs, d.path)
 }
+
+// GetSegmentPath returns the path for the directory of the catch-up segments, which Open has removed.
+func (d *Directory) GetSegmentPath() string { return d.getPath(segmentsName) }
 
 func (d *Directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
 

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -42,6 +43,16 @@ func TestForeignDirectoryIsRefusedAndUnchanged(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []string{name}, names)
 	}
+}
+
+func TestOpenRemovesTheCatchUpSegments(t *testing.T) {
+	fs := vfs.NewMem()
+	directory := openDirectory(t, fs, "data")
+	path := directory.GetSegmentPath()
+	require.NoError(t, errors.Join(fs.MkdirAll(path, 0o700), diskio.ReplaceFile(fs, fs.PathJoin(path, "1.segment"), nil), directory.Close()))
+	openDirectory(t, fs, "data")
+	_, err := fs.Stat(path)
+	require.ErrorIs(t, err, os.ErrNotExist)
 }
 
 func TestDamagedIdentityIsDetected(t *testing.T) {

@@ -58,7 +58,17 @@ func (s *Store) ReadValues(versions []Version, consume func(index int, value []b
 
 // ReadValuesInto is ReadValues that decompresses each value into the result of getBuffer, if that has ValueSizeBytes.
 // The argument of consume may still be other memory. getBuffer may be nil.
-func (s *Store) ReadValuesInto(versions []Version, getBuffer func(index int) []byte, consume func(index int, value []byte)) (err error) {
+func (s *Store) ReadValuesInto(versions []Version, getBuffer func(index int) []byte, consume func(index int, value []byte)) error {
+	return s.readValues(versions, false, getBuffer, consume)
+}
+
+// ReadOldValues is ReadValues for versions of one key range, in any order, that were current for long. It prefers the runs,
+// in which later calls find the neighboring keys in the page cache, to the log, in which each value costs a disk read.
+func (s *Store) ReadOldValues(versions []Version, consume func(index int, value []byte)) error {
+	return s.readValues(versions, true, nil, consume)
+}
+
+func (s *Store) readValues(versions []Version, prefersRuns bool, getBuffer func(int) []byte, consume func(int, []byte)) (err error) {
 	e, err := s.acquireEngine()
 	if err != nil {
 		return err
@@ -72,7 +82,7 @@ func (s *Store) ReadValuesInto(versions []Version, getBuffer func(index int) []b
 	if chargedBytes := e.admitValueRead(versions); chargedBytes > 0 {
 		defer e.valueReadMemory.Release(chargedBytes)
 	}
-	return s.readValuesFrom(e, versions, getBuffer, consume)
+	return s.readValuesFrom(e, versions, prefersRuns, getBuffer, consume)
 }
 
 // PrefetchValues starts to load the values of versions into the page cache, and does not wait for
@@ -101,7 +111,7 @@ func (s *Store) PrefetchValues(versions []Version) (err error) {
 	return classifyError(e.values.PrefetchRecords(keys))
 }
 
-func (s *Store) readValuesFrom(e *engine, versions []Version, getBuffer func(int) []byte, consume func(int, []byte)) error {
+func (s *Store) readValuesFrom(e *engine, versions []Version, prefersRuns bool, getBuffer func(int) []byte, consume func(int, []byte)) error {
 	r := s.valueReaders.Get().(*valueReader)
 	defer s.releaseValueReader(r)
 	isKeyOrdered := len(versions) > 1 && slices.IsSortedFunc(versions, func(a, b Version) int { return bytes.Compare(a.Key, b.Key) })
@@ -109,7 +119,7 @@ func (s *Store) readValuesFrom(e *engine, versions []Version, getBuffer func(int
 		if err := r.selectGroup(versions[start:], e.options.DataLimit); err != nil {
 			return err
 		}
-		if err := r.loadGroup(e, isKeyOrdered); err != nil {
+		if err := r.loadGroup(e, isKeyOrdered, prefersRuns); err != nil {
 			return classifyError(err)
 		}
 		for index, encoded := range r.encoded {
@@ -182,12 +192,12 @@ func (r *valueReader) setEncoded(index int, encoded []byte) {
 
 // loadGroup loads every value from the first source that has it. The value store comes last in any
 // case: a value reaches it before its log segment is deleted, so only that order cannot miss one.
-func (r *valueReader) loadGroup(e *engine, isKeyOrdered bool) error {
+func (r *valueReader) loadGroup(e *engine, isKeyOrdered, prefersRuns bool) error {
 	if err := r.loadFromIndex(e); err != nil {
 		return err
 	}
 	isScan := isKeyOrdered && len(r.group) >= minScanVersionCount
-	if isKeyOrdered || slices.ContainsFunc(r.group, needsVerifiedLogRead) {
+	if isKeyOrdered || prefersRuns || slices.ContainsFunc(r.group, needsVerifiedLogRead) {
 		if err := r.loadFromRuns(e, isScan); err != nil {
 			return err
 		}

@@ -114,6 +114,6 @@ func (w *Writer) ReadValue(version *Version) (value []byte, err error) {
 	if w.err != nil || version.hasInlineValue() && w.flushBatch() != nil {
 		return nil, w.err
 	}
-	err = w.store.readValuesFrom(w.engine, []Version{*version}, nil, func(_ int, read []byte) { value = retainLastValue(read) })
+	err = w.store.readValuesFrom(w.engine, []Version{*version}, false, nil, func(_ int, read []byte) { value = retainLastValue(read) })
 	return value, w.recordError(err)
 }

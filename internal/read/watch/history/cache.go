@@ -21,8 +21,9 @@ type cache struct {
 	sizeBytes, limitBytes int64
 	// tick counts the insertions.
 	tick uint64
-	// segments count towards limitBytes too.
+	// segments and ranges count towards limitBytes too.
 	segments segmentCache
+	ranges   rangeCache
 }
 
 // findBlockLocked returns the index of the block that contains sequence, or else of the next one.
@@ -94,6 +95,10 @@ func (c *cache) replaceTail(tail *block, first mvcc.Sequence) *block {
 
 // updateBlock runs updateLocked under the mutexes of c and of b, which is pinned, and accounts for the block's new size.
 func (c *cache) updateBlock(b *block, updateLocked func()) {
+	if b.isRange {
+		updateLocked()
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.updateBlockLocked(b, updateLocked)
@@ -125,7 +130,9 @@ func (c *cache) getLimitBytes() int64 {
 	return c.limitBytes
 }
 
-func (c *cache) getUsedBytesLocked() int64 { return c.sizeBytes + c.segments.sizeBytes.Load() }
+func (c *cache) getUsedBytesLocked() int64 {
+	return c.sizeBytes + c.ranges.sizeBytes + c.segments.sizeBytes.Load()
+}
 
 func (c *cache) insertSegment(s *segment) {
 	c.segments.insertSegment(s)
@@ -135,6 +142,7 @@ func (c *cache) insertSegment(s *segment) {
 }
 
 func (c *cache) evictBlocksLocked() {
+	c.ranges.evictBlocks(c.limitBytes / rangeShareDivisor)
 	for c.getUsedBytesLocked() > c.limitBytes {
 		index := c.selectEvictionLocked()
 		if index < 0 {

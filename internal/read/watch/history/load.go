@@ -57,23 +57,24 @@ func (l *Load) identifyRequester() (fairqueue.Tenant, budget.ClientID) {
 	return fairqueue.GetTenant(l.Requester.Context()), l.Requester.GetClientID()
 }
 
-func (r *Reader) getLoader(load *Load) *loader {
-	if load.Generation == Live {
-		return &r.liveLoader
-	}
-	tenant, _ := load.identifyRequester()
-	return &r.catchUpLoaders[tenant.Priority-fairqueue.Low]
-}
-
 // StartLoad takes over load until its OnDone is called. Its Query must not be empty.
 func (r *Reader) StartLoad(load *Load) {
-	r.getLoader(load).queue.addEntries(queueEntry{load, load.From, load.Last.Revision, load.Generation, computeRangeHash(load.Keys)})
+	entry := queueEntry{load, load.From, load.Last.Revision, load.Generation, computeRangeHash(load.Keys)}
+	if load.Generation == Live {
+		r.liveLoader.queue.addEntries(entry)
+	} else {
+		r.getCatchUpLoaders(load).addEntries(r, entry)
+	}
 }
 
 // CancelLoad lets the loader drop load. Its OnDone may still be called.
 func (r *Reader) CancelLoad(load *Load) {
-	load.isCanceled.Store(true)
-	r.getLoader(load).queue.recordCancellation()
+	if load.isCanceled.Store(true); load.Generation == Live {
+		r.liveLoader.queue.recordCancellation()
+	} else {
+		// The queue of ranges is short, and drops a canceled load when it selects one.
+		r.getCatchUpLoaders(load).pass.queue.recordCancellation()
+	}
 }
 
 // VisitBatches calls visit with every event of query, in the batches of ReadEvents. It waits for the loads that they need.

@@ -1,6 +1,9 @@
 package history
 
-import "levee.example/levee/internal/resource/budget"
+import (
+	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
+)
 
 const (
 	// The live table may grow by 1/liveGrowthDivisor of the limit between two calls of ResizePreviousValues.
@@ -39,7 +42,18 @@ func (r *Reader) ResizePreviousValues(isNeeded bool) {
 	p.live.setLimit(liveLimitBytes)
 }
 
-// encodeRetainedValues encodes the selected previous parts of b whose values are in e.previousValues, and removes them from the selection.
+// takeValue searches first, and then the other table, which has the values of a watcher that has just become current or fallen behind.
+func (p *previousValues) takeValue(first *valueTable, sequence mvcc.Sequence, buffer []byte) (_ []byte, exists bool) {
+	if buffer, exists = first.takeValue(sequence, buffer); exists {
+		return buffer, true
+	}
+	if first == p.live {
+		return p.catchUp.takeValue(sequence, buffer)
+	}
+	return p.live.takeValue(sequence, buffer)
+}
+
+// encodeRetainedValues encodes the selected previous parts of b whose values are in a table, and removes them from the selection.
 func (e *encoder) encodeRetainedValues(r *Reader, b *block) {
 	b.mutex.RLock()
 	events := b.events
@@ -64,7 +78,7 @@ func (e *encoder) encodeRetainedValues(r *Reader, b *block) {
 	}
 	for index := range e.selected[previousPart].getIndexes() {
 		var exists bool
-		if values, exists = e.previousValues.takeValue(events[index/partsPerEvent].Previous.Sequence, values); exists {
+		if values, exists = r.previousValues.takeValue(e.previousValues, events[index/partsPerEvent].Previous.Sequence, values); exists {
 			e.indexes = append(e.indexes, index)
 		}
 		if len(values) > maxRetainedBufferBytes-maxRetainedValueBytes {

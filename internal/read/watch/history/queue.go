@@ -53,8 +53,14 @@ func (q *queue) dropCanceledLocked() {
 	q.entries, q.canceledCount = slices.DeleteFunc(q.entries, func(entry queueEntry) bool { return entry.load.isCanceled.Load() }), 0
 }
 
-// takeEntries removes the entry to serve next, with those that wait for the following revisionCount revisions. It appends them all to taken.
-func (q *queue) takeEntries(taken []queueEntry, revisionCount mvcc.Revision) (selected queueEntry, _ []queueEntry) {
+func (q *queue) getLength() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.entries)
+}
+
+// takeEntries selects the entry to serve next. It moves those for which isRelated is true, as it must be for that one, to the end of taken.
+func (q *queue) takeEntries(taken []queueEntry, isRelated func(selected, other *queueEntry) bool) (selected queueEntry, _ []queueEntry) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for ; len(q.entries) > 0; q.dropCanceledLocked() {
@@ -66,15 +72,15 @@ func (q *queue) takeEntries(taken []queueEntry, revisionCount mvcc.Revision) (se
 		}
 		if !selected.load.isCanceled.Load() {
 			q.nextGeneration = selected.generation + 1
-			return selected, q.removeEntriesLocked(taken, selected.from, mvcc.Sequence{Revision: selected.from.Revision + revisionCount})
+			return selected, q.removeEntriesLocked(taken, func(entry *queueEntry) bool { return isRelated(&selected, entry) })
 		}
 	}
 	q.entries = nil
 	return queueEntry{}, taken
 }
 
-// exchangeEntries returns the entries, of taken and of the queue, that wait for a sequence in [first, end). The others of taken return to the front of the queue.
-func (q *queue) exchangeEntries(taken []queueEntry, first, end mvcc.Sequence) []queueEntry {
+// returnEntries moves those of taken that wait for a sequence outside [first, end) back to the front of the queue, and returns the rest.
+func (q *queue) returnEntries(taken []queueEntry, first, end mvcc.Sequence) []queueEntry {
 	var returned []queueEntry
 	taken = slices.DeleteFunc(taken, func(entry queueEntry) bool {
 		isReturned := !entry.isWaitingIn(first, end)
@@ -85,24 +91,35 @@ func (q *queue) exchangeEntries(taken []queueEntry, first, end mvcc.Sequence) []
 	})
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.entries = slices.Insert(q.entries, 0, returned...)
-	return q.removeEntriesLocked(taken, first, end)
+	if q.entries = slices.Insert(q.entries, 0, returned...); len(returned) > 0 {
+		q.wakeup.Notify()
+	}
+	return taken
+}
+
+// removeEntries moves the entries that wait for a sequence in [first, end) to the end of removed.
+func (q *queue) removeEntries(removed []queueEntry, first, end mvcc.Sequence) []queueEntry {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.removeEntriesLocked(removed, func(entry *queueEntry) bool { return entry.isWaitingIn(first, end) })
 }
 
 func (e *queueEntry) isWaitingIn(first, end mvcc.Sequence) bool {
 	return first.Compare(e.from) <= 0 && e.from.Compare(end) < 0
 }
 
-// removeEntriesLocked moves the entries that wait for a sequence in [first, end) to the end of removed, and wakes a worker for the others.
-func (q *queue) removeEntriesLocked(removed []queueEntry, first, end mvcc.Sequence) []queueEntry {
-	q.entries = slices.DeleteFunc(q.entries, func(entry queueEntry) bool {
-		isRemoved := entry.isWaitingIn(first, end)
-		if isRemoved {
-			removed = append(removed, entry)
+// removeEntriesLocked wakes a worker for the entries that remain.
+func (q *queue) removeEntriesLocked(removed []queueEntry, isRemoved func(*queueEntry) bool) []queueEntry {
+	remainingCount := 0
+	for index := range q.entries {
+		if entry := &q.entries[index]; isRemoved(entry) {
+			removed = append(removed, *entry)
+		} else {
+			q.entries[remainingCount] = *entry
+			remainingCount++
 		}
-		return isRemoved
-	})
-	if len(q.entries) > 0 {
+	}
+	if q.entries = slices.Delete(q.entries, remainingCount, len(q.entries)); len(q.entries) > 0 {
 		q.wakeup.Notify()
 	}
 	return removed

@@ -22,10 +22,11 @@ func TestQueueOrder(t *testing.T) {
 		for index, generation := range testCase.generations {
 			q.addEntries(queueEntry{load: new(Load), from: mvcc.Sequence{Revision: testCase.revisions[index]}, generation: generation})
 		}
+		isRelated := func(_, _ *queueEntry) bool { return true }
 		var revisions []mvcc.Revision
-		for entry, taken := q.takeEntries(nil, 15); len(taken) > 0; entry, taken = q.takeEntries(nil, 15) {
+		for entry, taken := q.takeEntries(nil, isRelated); len(taken) > 0; entry, taken = q.takeEntries(nil, isRelated) {
 			revisions = append(revisions, entry.from.Revision)
-			require.Equal(t, []queueEntry{entry}, q.exchangeEntries(taken, entry.from, entry.from.GetSuccessor()), name)
+			require.Equal(t, []queueEntry{entry}, q.returnEntries(taken, entry.from, entry.from.GetSuccessor()), name)
 		}
 		require.Equal(t, testCase.expectedRevisions, revisions, name)
 	}

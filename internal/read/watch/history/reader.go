@@ -5,7 +5,7 @@
 // wait. After a miss, the caller starts a Load, and reads again when it is done.
 // One load serves every caller that waits for the same block.
 //
-// Lock order: Reader.oversizedMutex or Reader.segmentMutexes, block.loadMutex, queue.mutex, cache.mutex, block.mutex.
+// Lock order: Reader.oversizedMutex, Reader.segmentMutexes or Reader.rangeMutexes, block.loadMutex, queue.mutex, cache.mutex, block.mutex.
 package history
 
 import (
@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/read/watch/history/sealed"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/resource/fairqueue"
@@ -26,9 +27,11 @@ import (
 
 // Store is the part of *mvcc.Store that a Reader reads.
 type Store interface {
+	GetRevisions() (current, compacted mvcc.Revision)
 	VisitEvents(from mvcc.Sequence, through mvcc.Revision, visit func(*mvcc.Event) bool) error
 	FindDeletedRange(revision mvcc.Revision) (_ *mvcc.ChangedKeys, isKnown bool)
 	ReadValues(versions []mvcc.Version, consume func(i int, value []byte)) error
+	ReadOldValues(versions []mvcc.Version, consume func(i int, value []byte)) error
 	PrefetchValues(versions []mvcc.Version) error
 	CheckValueSize(version *mvcc.Version) error
 }
@@ -54,17 +57,21 @@ type Options struct {
 	PreviousValuePool *budget.Pool
 	Scheduler         Scheduler
 	Registerer        prometheus.Registerer
+	// Sealed needs its FS, Directory, GetSpareDiskBytes, Pool and Interval. Without an FS, every catch-up reads the store.
+	Sealed sealed.Options
 }
 
 // Reader is the cache and its loaders. One goroutine at a time may call the methods with Tail in their names.
 type Reader struct {
 	store Store
 	cache cache
+	// sealed is nil without Options.Sealed.FS.
+	sealed *sealed.Cache
 	// blockLimitBytes limits the size that a block of several events has once all are encoded.
 	blockLimitBytes int
 	liveLoader      loader
-	// catchUpLoaders has one loader for each priority, so that none waits for the grants of a lower one.
-	catchUpLoaders             [fairqueue.High - fairqueue.Low + 1]loader
+	// catchUpLoaders has the loaders of each priority, so that none waits for the grants of a lower one.
+	catchUpLoaders             [fairqueue.High - fairqueue.Low + 1]catchUpLoaders
 	generationCounters         [densityCount]generationCounter
 	loadedEvents, loadedValues prometheus.Counter
 	previousValues             previousValues
@@ -76,7 +83,9 @@ type Reader struct {
 
 	// One of segmentMutexes, chosen by the hash of a selection, is held while a segment of that selection is built.
 	segmentMutexes [64]sync.Mutex
-	hashSeed       maphash.Seed
+	// rangeMutexes are the same for range blocks.
+	rangeMutexes [256]sync.Mutex
+	hashSeed     maphash.Seed
 
 	// tail is the newest block, which is pinned. Its events from tailIndex on are those of the last ExtendTail.
 	tail        *block
@@ -106,17 +115,26 @@ func NewReader(options Options, firstRevision mvcc.Revision) *Reader {
 	r.detachCache = options.Cache.Attach(r.cache.setLimit)
 	ctx, cancel := context.WithCancel(context.Background())
 	r.cancel = cancel
-	startLoader := func(l *loader, class admission.Class, workerCount int64, values *valueTable) {
-		l.previousValues, l.readAheadSlots = values, make(chan struct{}, maxReadAheadCount)
-		l.ctx, l.reader, l.scheduler, l.class, l.queue.wakeup = ctx, r, options.Scheduler, class, wait.NewSignal()
+	if options.Sealed.FS != nil {
+		r.sealed = sealed.NewCache(completeSealedOptions(options))
+	}
+	startLoader := func(l *loader, siblings *catchUpLoaders, runWorker func(), workerCount int64) {
+		l.ctx, l.reader, l.scheduler, l.siblings, l.queue.wakeup = ctx, r, options.Scheduler, siblings, wait.NewSignal()
+		if l.class, l.previousValues = admission.PointRead, r.previousValues.live; siblings != nil {
+			l.class, l.previousValues, l.readAheadSlots = admission.WatchCatchUp, r.previousValues.catchUp, make(chan struct{}, maxReadAheadCount)
+		}
 		for range workerCount {
-			r.workers.Go(l.runWorker)
+			r.workers.Go(runWorker)
 		}
 	}
-	startLoader(&r.liveLoader, admission.PointRead, min(max(floorBytes/cacheBytesPerWorker, 1), maxLiveWorkerCount), r.previousValues.live)
-	// Each has one worker, because passes that advance in parallel never merge. readAhead divides the work of one pass instead.
+	// A worker pins a block.
+	maxWorkerCount := max(floorBytes/cacheBytesPerWorker, 1)
+	startLoader(&r.liveLoader, nil, r.liveLoader.runWorker, min(maxWorkerCount, maxLiveWorkerCount))
 	for index := range r.catchUpLoaders {
-		startLoader(&r.catchUpLoaders[index], admission.WatchCatchUp, 1, r.previousValues.catchUp)
+		c := &r.catchUpLoaders[index]
+		// A pass has one worker, because passes that advance in parallel never merge. readAhead divides the work of one pass instead.
+		startLoader(&c.pass, c, c.pass.runWorker, 1)
+		startLoader(&c.ranges, c, c.ranges.runRangeWorker, min(2*maxWorkerCount, maxRangeWorkerCount))
 	}
 	return r
 }
@@ -125,6 +143,9 @@ func NewReader(options Options, firstRevision mvcc.Revision) *Reader {
 func (r *Reader) Close() {
 	r.cancel()
 	r.workers.Wait()
+	if r.sealed != nil {
+		r.sealed.Close()
+	}
 	r.detachCache()
 	r.ResizePreviousValues(false)
 }

@@ -122,6 +122,8 @@ func TestArrivalsDelayNoWatcherByMoreThanAFewPasses(t *testing.T) {
 	t.Parallel()
 	const arrivalCount, maxPassCount = 5000, 5
 	s, random, startedCount := newSimulation(t), rand.New(rand.NewPCG(1, 1)), 0
+	// The goroutines that read ahead take steps too.
+	var mutex sync.Mutex
 	var maxLoadedCount float64
 	s.beforeStep = func() {
 		if startedCount++; startedCount > arrivalCount {
@@ -130,10 +132,14 @@ func TestArrivalsDelayNoWatcherByMoreThanAFewPasses(t *testing.T) {
 		initialCount := testutil.ToFloat64(s.loadedEvents)
 		s.startWatcher(mvcc.NewKeyRange(formatKey(lastRevision), nil), firstRevision+mvcc.Revision(random.IntN(revisionCount)), func(eventCount int) {
 			assert.Equal(t, 1, eventCount)
+			mutex.Lock()
+			defer mutex.Unlock()
 			maxLoadedCount = max(maxLoadedCount, testutil.ToFloat64(s.loadedEvents)-initialCount)
 		})
 	}
 	s.runWatchers(s.beforeStep)
+	mutex.Lock()
+	defer mutex.Unlock()
 	t.Logf("%.1f passes in all, and at most %.1f for one watcher", testutil.ToFloat64(s.loadedEvents)/revisionCount, maxLoadedCount/revisionCount)
 	require.Less(t, maxLoadedCount/revisionCount, float64(maxPassCount))
 }
@@ -182,7 +188,7 @@ func TestCanceledLoadsDoNotAccumulate(t *testing.T) {
 			s.StartLoad(load)
 			s.CancelLoad(load)
 		}
-		queue := &s.getLoader(&Load{Generation: Live + 1}).queue
+		queue := &s.getCatchUpLoaders(new(Load)).pass.queue
 		queue.mutex.Lock()
 		defer queue.mutex.Unlock()
 		assert.LessOrEqual(t, len(queue.entries), 1)

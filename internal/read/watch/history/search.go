@@ -18,6 +18,10 @@ type Filter struct {
 	OmitsPuts, OmitsDeletes, IncludesPrevious bool
 }
 
+func (f *Filter) passesFilter(event *mvcc.Event) bool {
+	return event.IsDelete && !f.OmitsDeletes || !event.IsDelete && !f.OmitsPuts
+}
+
 // Query selects the events in [From, Last] that have a key in Keys and pass the Filter.
 type Query struct {
 	Keys *mvcc.KeyRange
@@ -44,7 +48,7 @@ func (b *block) visitEventsLocked(query *Query, visit func(index int) bool) (nex
 	}
 	stopsAt := func(index int) bool {
 		event := &b.events[index]
-		if query.OmitsDeletes && event.IsDelete || query.OmitsPuts && !event.IsDelete || visit(index) {
+		if !query.passesFilter(event) || visit(index) {
 			return false
 		}
 		next, isStopped = event.Version.Sequence, true

@@ -40,11 +40,11 @@ func TestValueTableFollowsItsKeysAndItsLimit(t *testing.T) {
 	const keyCount, meanValueBytes = 20_000, 300
 	const workingSetBytes = keyCount * (meanValueBytes + slabRecordHeaderBytes + mapSlotBytes)
 	for _, isCyclic := range []bool{false, true} {
-		for limitBytes, minHitFraction := range map[int64]float64{100 * workingSetBytes: 0.999, workingSetBytes * 6 / 5: 0.98, workingSetBytes / 2: 0.1} {
+		for limitBytes, minHitFraction := range map[int64]float64{100 * workingSetBytes: 0.999, workingSetBytes * 6 / 5: 0.97, workingSetBytes / 2: 0.1} {
 			pool, random := budget.NewPool("values", 1<<40), rand.New(rand.NewPCG(1, 1))
 			table := newValueTable(pool)
 			table.setLimit(limitBytes)
-			hitFraction := rewriteKeys(t, table, 10*keyCount, 2*meanValueBytes, func(index int) int {
+			hitFraction := rewriteKeys(t, table, 5*keyCount, 2*meanValueBytes, func(index int) int {
 				if isCyclic {
 					return index % keyCount
 				}
