@@ -12,8 +12,10 @@ import (
 const (
 	// With this many ways, few buckets overflow until the table is four fifths full.
 	latestWayCount = 64
-	// Readers evict only from this many ways, so that a flood of reads leaves the Writer its keys.
-	latestReaderWayCount = 8
+	// The first ways of a full bucket take the keys of readers, and those for which the others have no room; see takeWay.
+	transientWayCount = 8
+	// One miss of the Writer examines this many protected ways.
+	examinedWayCount = 4
 	// keyDigestSizeBytes and the tag make a false match less likely than 2^-90 per lookup.
 	keyDigestSizeBytes = 11
 	// latestFieldsSizeBytes holds the state of a leased key at a revision below 2^35. A larger state is not stored.
@@ -37,9 +39,9 @@ type latestBucket struct {
 	// mutex protects all fields. It is a leaf in the lock order.
 	mutex          sync.Mutex
 	droppedThrough Sequence
-	// Eviction uses the CLOCK algorithm, with one bit for each way, and one hand for the Writer and one for the readers.
-	referencedWays         uint64
-	writerHand, readerHand uint8
+	// referencedWays has the bits of the CLOCK algorithm, which evicts from the transient ways.
+	referencedWays               uint64
+	transientHand, protectedHand uint8
 	// A tag is 0 if its slot is free.
 	tags  [latestWayCount]byte
 	slots [latestWayCount]latestSlot
@@ -50,6 +52,11 @@ type latestSlot struct {
 	// The first sizeBytes of fields are the sequence and, for a live key, the version fields.
 	sizeBytes uint8
 	fields    [latestFieldsSizeBytes]byte
+}
+
+func (s *latestSlot) getSequence() Sequence {
+	decoder := rowDecoder{data: s.fields[:]}
+	return decoder.readSequence()
 }
 
 // keyHash identifies a key within one latestTable.
@@ -123,11 +130,15 @@ func (t *latestTable) addState(hash keyHash, state *keyState, seenThrough Sequen
 	if b.droppedThrough.Compare(seenThrough) > 0 || b.findWay(hash) >= 0 {
 		return
 	}
-	if isReader {
-		b.setSlot(b.freeWay(&b.readerHand, latestReaderWayCount), hash, state)
-	} else {
-		b.setSlot(b.freeWay(&b.writerHand, latestWayCount), hash, state)
+	way := b.takeWay(state.version.Sequence, isReader)
+	if b.tags[way] != 0 {
+		b.recordDrop(b.slots[way].getSequence())
 	}
+	// The Writer uses a key soon after its prefetch.
+	if !isReader {
+		b.referencedWays |= 1 << way
+	}
+	b.setSlot(way, hash, state)
 }
 
 // recordEvent replaces the state of a key. An absent key stays absent.
@@ -158,18 +169,24 @@ func (b *latestBucket) recordDrop(sequence Sequence) {
 	}
 }
 
-// freeWay returns a free way, or else evicts one of the first wayCount.
-func (b *latestBucket) freeWay(hand *uint8, wayCount uint8) int {
+// takeWay returns a free way, or else the one to evict for a key whose last event is lastEvent. A protected way goes only to
+// a key of the Writer that was written more recently than its own. So a flood of reads or of cold writes evicts no heartbeat
+// key, and of more heartbeat keys than fit, the same ones stay.
+func (b *latestBucket) takeWay(lastEvent Sequence, isReader bool) int {
 	if way := bytes.IndexByte(b.tags[:], 0); way >= 0 {
 		return way
 	}
-	for {
-		if *hand = (*hand + 1) % wayCount; b.referencedWays&(1<<*hand) == 0 {
-			decoder := rowDecoder{data: b.slots[*hand].fields[:]}
-			b.recordDrop(decoder.readSequence())
-			return int(*hand)
+	for count := 0; !isReader && count < examinedWayCount; count++ {
+		b.protectedHand = (b.protectedHand + 1) % (latestWayCount - transientWayCount)
+		if way := transientWayCount + int(b.protectedHand); b.slots[way].getSequence().Compare(lastEvent) < 0 {
+			return way
 		}
-		b.referencedWays &^= 1 << *hand
+	}
+	for {
+		if b.transientHand = (b.transientHand + 1) % transientWayCount; b.referencedWays&(1<<b.transientHand) == 0 {
+			return int(b.transientHand)
+		}
+		b.referencedWays &^= 1 << b.transientHand
 	}
 }
 

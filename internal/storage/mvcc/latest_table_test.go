@@ -39,6 +39,7 @@ func TestLatestTableNeverReturnsAStaleState(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	table := newLatestTable(16<<10, testGeneration, Sequence{})
+	clear(table.salt[:])
 	require.LessOrEqual(t, len(table.buckets)*int(unsafe.Sizeof(latestBucket{})), 16<<10)
 	expectedStates, lookups := map[keyHash]keyState{}, make([]lookup, 300)
 	var lastEvent Sequence
@@ -93,29 +94,44 @@ func TestLatestTableHoldsALeasedKeyOfAnOldCluster(t *testing.T) {
 
 func TestLatestTableKeepsTheWritersHotKeys(t *testing.T) {
 	for name, test := range map[string]struct {
-		isReader        bool
-		coldKeysPerTurn int
-	}{"cold writes": {false, 1}, "flood of reads": {true, 100}} {
+		// hotPercent of the capacity are written in turn. After each tenth write, coldKeyCount new keys are read or written.
+		hotPercent, coldKeyCount int
+		isReader                 bool
+		maxMissPercent           int
+	}{
+		"cold writes": {50, 10, false, 3}, "flood of reads": {50, 100, true, 3}, "cycle above the capacity": {300, 1, false, 75},
+	} {
 		t.Run(name, func(t *testing.T) {
-			table := newLatestTable(64<<10, testGeneration, Sequence{})
+			table := newLatestTable(256<<10, testGeneration, Sequence{})
+			clear(table.salt[:])
+			states, lastEvent := map[int]keyState{}, Sequence{}
 			accessKey := func(keyIndex int, isReader bool) (isFound bool) {
 				hash := table.hashKey(fmt.Append(nil, keyIndex))
 				if isFound, _ = table.findState(hash, nil); !isFound {
-					table.addState(hash, &keyState{}, Sequence{}, isReader)
+					table.addState(hash, new(states[keyIndex]), lastEvent, isReader)
+				}
+				if !isReader {
+					lastEvent.Revision++
+					states[keyIndex] = keyState{version: Version{Sequence: lastEvent}}
+					table.recordEvent(hash, new(states[keyIndex]))
 				}
 				return isFound
 			}
-			const turnCount, hotKeysPerTurn = 10_000, 10
-			hotKeyCount, missCount := table.getCapacity()/2, 0
-			for accessIndex := range turnCount * hotKeysPerTurn {
-				if !accessKey(accessIndex%hotKeyCount, false) && accessIndex >= 10*hotKeyCount {
+			for index := range 2 * table.getCapacity() {
+				accessKey(-1-index, false)
+			}
+			const warmUpCycleCount, measuredCycleCount = 3, 3
+			hotKeyCount, missCount := table.getCapacity()*test.hotPercent/100, 0
+			for accessIndex := range (warmUpCycleCount + measuredCycleCount) * hotKeyCount {
+				if !accessKey(accessIndex%hotKeyCount, false) && accessIndex >= warmUpCycleCount*hotKeyCount {
 					missCount++
 				}
-				for index := 0; accessIndex%hotKeysPerTurn == 0 && index < test.coldKeysPerTurn; index++ {
-					accessKey(hotKeyCount+accessIndex*test.coldKeysPerTurn+index, test.isReader)
+				for index := 0; accessIndex%10 == 0 && index < test.coldKeyCount; index++ {
+					accessKey(hotKeyCount+accessIndex*test.coldKeyCount+index, test.isReader)
 				}
 			}
-			require.Less(t, missCount, turnCount*hotKeysPerTurn/100)
+			t.Logf("%.1f%% misses", 100*float64(missCount)/float64(measuredCycleCount*hotKeyCount))
+			require.Less(t, missCount, measuredCycleCount*hotKeyCount*test.maxMissPercent/100)
 		})
 	}
 }
