@@ -155,7 +155,7 @@ func (c *Config) bindLeveeFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.WatchLagTimeout, "watch-lag-timeout", time.Minute, "Stop delaying reclamation for a watcher that takes this long to read one revision")
 	flags.DurationVar(&c.ListStallTimeout, "list-stall-timeout", 5*time.Second, "Close a connection that leaves a response unread for this long while others need its memory")
 	flags.DurationVar(&c.DataComparisonInterval, "data-comparison-interval", 6*time.Hour, "Time between two comparisons of all members' stored keys and values")
-	flags.DurationVar(&c.ValueCopyDelay, "value-copy-delay", 10*time.Second, "Age at which a value moves from the log to the key-ordered store")
+	flags.DurationVar(&c.ValueCopyDelay, "value-copy-delay", 10*time.Second, "Interval at which values move from the log to the key-ordered store. Often overwritten ones wait up to 30 s more")
 }
 
 func (c *Config) bindMemberFlags(flags *pflag.FlagSet) {
