@@ -103,7 +103,7 @@ func (c *Core) planCatchUp() {
 			c.startSnapshot(id, progress, fmt.Sprintf("it needs entry %d, which cannot be read", progress.Next))
 		case c.refusesLargeEntry(id, progress):
 			c.startSnapshot(id, progress, fmt.Sprintf("it does not accept the large entry %d", c.leading.getFollower(id).catchUp.largeEntry.index))
-		case progress.Next == 1 && c.Retention.prefersSnapshotForEmptyMember(c.log.GetSizeBytes()):
+		case progress.Next == 1 && c.cluster.Index != 0 && c.Retention.prefersSnapshotForEmptyMember(c.log.GetSizeBytes()):
 			c.startSnapshot(id, progress, fmt.Sprintf("its log is empty, and copying files is faster than replaying %d bytes", c.log.GetSizeBytes()))
 		case progress.MsgAppFlowPaused:
 		case c.isRepeatedProbe(id, progress.Next):

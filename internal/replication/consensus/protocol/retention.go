@@ -85,6 +85,10 @@ func (c *Core) PlanRetention(usage DiskUsage) raftlog.SegmentID {
 	firstIndex := c.log.GetFirstIndex()
 	// The applied entry stays, because a start checks it against the store.
 	localSegment := min(usage.FirstNeededSegment, c.log.GetSegmentID(c.applied.Index))
+	if c.cluster.Index == 0 {
+		// The store has no cluster state yet, so no member would accept its snapshot.
+		localSegment = min(localSegment, c.log.GetSegmentID(firstIndex))
+	}
 	totalBytes := c.log.GetSegmentsSizeBytes(0, localSegment)
 	if c.retention.snapshotBytes = usage.SnapshotSizeBytes; c.leading != nil {
 		c.leading.getFollower(c.id).process.snapshotBytes = usage.SnapshotSizeBytes

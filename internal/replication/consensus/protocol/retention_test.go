@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,4 +24,29 @@ func TestRetentionAllowance(t *testing.T) {
 		actualBytes, _ := NewRetentionPolicy(test.limitBytes).getAllowance(usage, test.retainedBytes, test.followsSnapshot)
 		require.Equal(t, test.expectedBytes, actualBytes, name)
 	}
+}
+
+func TestLogIsKeptUntilTheStoreHasAClusterState(t *testing.T) {
+	_, err := simulate(1, 2, ruleNone, func(s *simulation) {
+		s.retention = RetentionPolicy{LimitBytes: 1}
+		// Each failed founding adds an empty entry to the log of the voter that keeps its directory.
+		for range 3 * entriesPerSegment {
+			s.startAll()
+			s.waitUntil("a founder leads", func() bool { return s.findLeader() != nil })
+			leader := s.findLeader()
+			s.routeIf(routeDrop, func(_, _ *machine, message Message) bool {
+				raft, isRaft := message.(raftMessage)
+				return hasKind(message, kindFollowerStatus) || isRaft && slices.ContainsFunc(raft.Entries, isChangeEntry)
+			})
+			s.runFor(3 * electionTime / 4)
+			leader.flushedStore = leader.store
+			applyToAll((*machine).cutPower, s.machines...)
+		}
+		s.startAll()
+		s.runFor(2 * electionTime)
+		s.check(s.machines[0].store.applied.Index > entriesPerSegment && s.cluster.Index == 0, "the founding has succeeded, or no segment is full")
+		s.machines[1].wipeDirectory()
+		s.healAndVerify()
+	})
+	require.NoError(t, err)
 }
