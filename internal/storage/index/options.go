@@ -25,7 +25,7 @@ type Disk interface {
 	GetWorkingSpaceBytes() int64
 }
 
-// Options configures an Index. Only DataLimit, SpanEndTags, MaxOpenFileCount and IsReadOnly are optional.
+// Options configures an Index. Only DataLimit, SpanEndTags, RevisionFilterTag, MaxOpenFileCount and IsReadOnly are optional.
 type Options struct {
 	FS        vfs.FS
 	Directory string
@@ -35,6 +35,8 @@ type Options struct {
 	DataLimit   budget.DataLimit
 	Disk        Disk
 	SpanEndTags SpanEndTags
+	// RevisionFilterTag selects the rows that NewRevisionFilters applies to.
+	RevisionFilterTag byte
 	// MaxOpenFileCount limits the tables that stay open. Zero means Pebble's default.
 	MaxOpenFileCount int
 	// IsReadOnly makes Open change no file. A missing Directory is then an empty index.

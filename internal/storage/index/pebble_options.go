@@ -63,6 +63,9 @@ func (x *Index) newPebbleOptions() *pebble.Options {
 		FilterPolicy:       bloom.FilterPolicy(10),
 		Compression:        func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 	}
+	if options.RevisionFilterTag != 0 {
+		pebbleOptions.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{revisionMapper{options.RevisionFilterTag}.newCollector}
+	}
 	schema := newKeySchema()
 	pebbleOptions.KeySchema, pebbleOptions.KeySchemas = schema.Name, sstable.MakeKeySchemas(schema)
 	pebbleOptions.Experimental.ReadSamplingMultiplier = -1

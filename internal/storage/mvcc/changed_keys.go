@@ -64,7 +64,7 @@ func (c *ChangedKeys) getKeyBytes() (keyBytes int) {
 		return 0
 	}
 	for _, r := range c.Ranges {
-		if !slices.ContainsFunc(c.spans, func(span DeletionSpan) bool { return span.Keys.containsRange(r) }) {
+		if !slices.ContainsFunc(c.spans, func(span DeletionSpan) bool { return span.Keys.ContainsRange(r) }) {
 			keyBytes += len(r.Start) + len(r.End)
 		}
 	}
@@ -83,7 +83,7 @@ func (w *Writer) recordChangedKeys() {
 	addEventsBefore := func(end Sequence) {
 		if from.Compare(end) < 0 && w.flushBatch() == nil {
 			_ = w.recordError(w.engine.walkStoredEvents(from, end.GetPredecessor(), nil, func(event *storedEvent) bool {
-				changed.addRange(NewKeyRange(event.Version.Key, nil).clone())
+				changed.addRange(NewKeyRange(event.Version.Key, nil).Clone())
 				return true
 			}))
 		}

@@ -33,6 +33,10 @@ func (s *Store) CreateCheckpoint(ctx context.Context, directory string) (*Checkp
 	var checkpoint *Checkpoint
 	var writeError error
 	err := s.runTask(ctx, func(ctx context.Context, e *engine) error {
+		// The receiver then has few events to keep in memory.
+		if err := e.keys.CheckpointThrough(ctx, afterAllEvents); err != nil {
+			return err
+		}
 		if err := e.flushIndex(ctx); err != nil {
 			return err
 		}

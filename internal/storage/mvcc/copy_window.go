@@ -131,7 +131,7 @@ func (e *engine) copyNextWindow(copied *copyProgress, due, last Sequence, runSte
 	progress := window.progress
 	e.isBulkLoading.Store(progress.through != due && window.createdCount > window.versionCount/2)
 	progress.holds = addHold(copied.getActiveHolds(e.durable.Load()), window.hold)
-	if err := e.values.Append(&window.batch, progress.through.toVersionID(), progress.encodeProgress(), runStep); err != nil {
+	if err := e.values.Append(&window.batch, getVersionID(progress.through), progress.encodeProgress(), runStep); err != nil {
 		return err
 	}
 	e.copied.Store(&progress)
@@ -192,7 +192,7 @@ func (e *engine) addLoggedValues(reader *valueReader, versions []Version, batch 
 			if encoded == nil {
 				return describeValueError(version, fmt.Errorf("%w: log position %s is deleted", ErrCorrupt, version.address.position))
 			}
-			batch.Add(valuestore.RecordKey{Key: version.Key, ID: version.Sequence.toVersionID()}, encoded)
+			batch.Add(valuestore.RecordKey{Key: version.Key, ID: getVersionID(version.Sequence)}, encoded)
 		}
 	}
 	return nil

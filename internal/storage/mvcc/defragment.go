@@ -43,7 +43,7 @@ func (s *Store) collectGarbage(ctx context.Context, shouldPurge bool) error {
 	}
 	return s.runTask(ctx, func(ctx context.Context, e *engine) error {
 		defer e.refreshStatistics()
-		if err := e.copyValues(ctx, true); err != nil {
+		if err := e.flushAndCopy(ctx); err != nil {
 			return err
 		}
 		if shouldPurge {
@@ -100,6 +100,9 @@ func (e *engine) purgeRevision(ctx context.Context, revision Revision) error {
 	if err := e.copyThrough(ctx, revision); err != nil {
 		return err
 	}
+	if err := e.keys.CheckpointThrough(ctx, AtRevision(revision)); err != nil {
+		return err
+	}
 	for deadline := time.Now().Add(purgePinTimeout); !e.store.pins.raiseStateFloor(e, revision, time.Now()); {
 		if err := wait.SleepFor(ctx, pinPollInterval); err != nil || time.Now().After(deadline) {
 			return err
@@ -127,18 +130,20 @@ func (e *engine) purgeNextEvents(from Sequence) (next Sequence, err error) {
 	defer e.reclamationMutex.Unlock()
 	batch := newIndexBatch(e)
 	defer batch.close()
-	next = Sequence{Revision: from.Revision + 1}
+	layout, next := e.layout.Load(), Sequence{Revision: from.Revision + 1}
 	err = e.walkEvents(from, AtRevision(from.Revision), nil, func(event *storedEvent) bool {
 		if batch.getSizeBytes() >= e.limits.batchBytes {
 			next = event.Version.Sequence
 			return false
 		}
+		if rowKey, exists := layout.appendSupersededRowKey(nil, event); exists {
+			batch.deleteRow(rowKey)
+		}
 		if event.superseded.Revision != 0 {
-			batch.deleteKeyRow(event.Version.Key, event.superseded)
 			e.reclamation.removedBytes += getVersionSizeBytes(&event.Previous)
 		}
 		// The row of a deletion has no older version left to hide.
-		if event.IsDelete {
+		if layout.hasTombstoneRow(event) {
 			batch.deleteKeyRow(event.Version.Key, event.Version.Sequence)
 		}
 		if event.releasedInlineRow.Revision != 0 {

@@ -54,11 +54,11 @@ func (s *emptyRangeSet) addRange(keyRange KeyRange, revision, checkedRevision Re
 	if keyCount < s.engine.limits.minEmptyKeyCount || keyRange.IsEmpty() {
 		return
 	}
-	added := emptyRange{keyRange.clone(), revision, checkedRevision, keyCount, time.Now().Add(emptyRangeLifetime)}
+	added := emptyRange{keyRange.Clone(), revision, checkedRevision, keyCount, time.Now().Add(emptyRangeLifetime)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	ranges := slices.DeleteFunc(slices.Clone(s.getRanges()), func(known emptyRange) bool {
-		if known.first <= revision && known.last < revision && added.containsRange(known.KeyRange) {
+		if known.first <= revision && known.last < revision && added.ContainsRange(known.KeyRange) {
 			return true
 		}
 		if revision < known.first || revision > known.last || !known.Overlaps(added.KeyRange) && !isFollowedBy(known, added) && !isFollowedBy(added, known) {
@@ -75,7 +75,7 @@ func (s *emptyRangeSet) addRange(keyRange KeyRange, revision, checkedRevision Re
 // countKeysWithin estimates the deleted keys of the ranges that r contains.
 func (s *emptyRangeSet) countKeysWithin(r KeyRange) (keyCount int) {
 	for _, known := range s.getRanges() {
-		if r.containsRange(known.KeyRange) {
+		if r.ContainsRange(known.KeyRange) {
 			keyCount += known.keyCount
 		}
 	}

@@ -133,9 +133,6 @@ func OmitEachRow(t *testing.T, s *Store, tag byte, visit func()) {
 	}))
 }
 
-// CommitEventRows hands the event rows and the lease rows of w to the index before its key rows, as a full batch does.
-func CommitEventRows(w *Writer) error { return w.commitBatch() }
-
 // CommitAllRows hands all rows of w to the index, without publishing them.
 func CommitAllRows(w *Writer) error { return w.flushBatch() }
 

@@ -30,7 +30,7 @@ func AreWritesStalled(s *Store) bool { return s.engine.Load().index.AreWritesSta
 // CanAdmitIterator reports whether a read of keys could start without waiting.
 func CanAdmitIterator(s *Store) bool {
 	e := s.engine.Load()
-	charge, isAdmitted := e.index.TryAdmitIterator(keyTables)
+	charge, isAdmitted := e.index.TryAdmitIterator(e.getKeyTables())
 	if isAdmitted {
 		e.index.ReleaseIterator(charge)
 	}

@@ -27,6 +27,7 @@ const (
 	clusterRowKey     = string(metaRowTag) + "cluster\x00"
 	dataSizeRowKey    = string(metaRowTag) + "datasize\x00"
 	formatRowKey      = string(metaRowTag) + "format\x00"
+	layoutRowKey      = string(metaRowTag) + "layout\x00"
 	reclamationRowKey = string(metaRowTag) + "reclamation\x00"
 	stateRowKey       = string(metaRowTag) + "state\x00"
 )
@@ -39,12 +40,12 @@ func decodeSequence(data []byte) Sequence {
 	return Sequence{Revision: Revision(binary.BigEndian.Uint64(data)), SubRevision: binary.BigEndian.Uint32(data[8:])}
 }
 
-// invertOrder reverses the order of encoded sequences, so that a key's newest row comes first.
-func (s Sequence) invertOrder() Sequence {
+// invertSequence reverses the order of encoded sequences, so that a key's newest row comes first.
+func invertSequence(s Sequence) Sequence {
 	return Sequence{Revision: ^s.Revision, SubRevision: ^s.SubRevision}
 }
 
-func (s Sequence) toVersionID() (id valuestore.VersionID) {
+func getVersionID(s Sequence) (id valuestore.VersionID) {
 	appendSequence(id[:0], s)
 	return id
 }
@@ -55,12 +56,12 @@ func appendKeyRowPrefix(buffer, key []byte) []byte {
 }
 
 func appendKeyRowKey(buffer, key []byte, s Sequence) []byte {
-	return append(appendSequence(appendKeyRowPrefix(buffer, key), s.invertOrder()), suffixSizeBytes)
+	return append(appendSequence(appendKeyRowPrefix(buffer, key), invertSequence(s)), suffixSizeBytes)
 }
 
 func decodeKeyRowKey(rowKey []byte) (key []byte, s Sequence) {
 	prefixSize := len(rowKey) - suffixSizeBytes
-	return rowKey[1 : prefixSize-1 : prefixSize-1], decodeSequence(rowKey[prefixSize:]).invertOrder()
+	return rowKey[1 : prefixSize-1 : prefixSize-1], invertSequence(decodeSequence(rowKey[prefixSize:]))
 }
 
 func appendSequenceRowKey(buffer []byte, tag byte, s Sequence) []byte {

@@ -20,9 +20,9 @@ type leaseKeyWalk struct {
 	engine *engine
 	lease  LeaseID
 	visit  func(key []byte) bool
-	// finder reads snapshot.
+	// finder has at least the published events of snapshot.
 	snapshot *pebble.Snapshot
-	finder   keyFinder
+	finder   *keyFinder
 	// maxObsoleteCount is the number of obsolete rows after which the walk turns to the events.
 	maxObsoleteCount int
 }
@@ -36,7 +36,7 @@ func (w *leaseKeyWalk) isAttached(key []byte) (bool, error) {
 func (w *leaseKeyWalk) walkRows(fromKey []byte) (obsoleteKey []byte, _ error) {
 	var lookupError error
 	obsoleteCount := 0
-	err := visitLeaseRows(w.snapshot, w.lease, fromKey, func(key []byte) bool {
+	err := w.engine.visitLeaseRows(w.snapshot, w.lease, fromKey, func(key []byte) bool {
 		isAttached := true
 		if w.finder.pending.coversKey(key, w.lease) {
 			isAttached, lookupError = w.isAttached(key)

@@ -35,7 +35,7 @@ func (s *Store) VisitLeaseRows(lease LeaseID, fromKey []byte, visit func(key []b
 	}
 	defer s.releaseEngine(&err)
 	defer e.index.ReleaseIterator(e.index.AdmitIterator(otherTables))
-	return visitLeaseRows(e.index, lease, fromKey, visit)
+	return e.visitLeaseRows(e.index, lease, fromKey, visit)
 }
 
 // VisitLeaseRows is Store.VisitLeaseRows with all events of w.
@@ -43,7 +43,7 @@ func (w *Writer) VisitLeaseRows(lease LeaseID, fromKey []byte, visit func(key []
 	if err := w.flushBatch(); err != nil {
 		return err
 	}
-	return w.recordError(visitLeaseRows(w.engine.index, lease, fromKey, visit))
+	return w.recordError(w.engine.visitLeaseRows(w.engine.index, lease, fromKey, visit))
 }
 
 // findLeaseEnd returns the End of a range from start that contains the keys of all later lease rows of lease.
@@ -64,18 +64,19 @@ func (e *engine) findLeaseEnd(lease LeaseID, start []byte) (end []byte, err erro
 func (e *engine) walkLeaseKeys(lease LeaseID, fromKey []byte, visit func(key []byte) bool) (err error) {
 	pending := e.deletions.getPending()
 	if len(pending) == 0 {
-		return visitLeaseRows(e.index, lease, fromKey, visit)
+		return e.visitLeaseRows(e.index, lease, fromKey, visit)
 	}
 	if pending.findRevoke(lease) != nil {
 		return nil
 	}
 	snapshot := e.index.NewSnapshot()
 	defer func() { err = cmp.Or(err, snapshot.Close()) }()
-	finder := keyFinder{generation: e.generation, pending: pending}
-	if finder.iterator, err = snapshot.NewIter(&pebble.IterOptions{}); err != nil {
+	finder, err := e.newKeyFinder()
+	if err != nil {
 		return err
 	}
-	defer closeIterator(finder.iterator, &err)
+	defer finder.close(&err)
+	finder.pending = pending
 	walk := leaseKeyWalk{engine: e, lease: lease, visit: visit, snapshot: snapshot, finder: finder, maxObsoleteCount: e.limits.minEmptyKeyCount}
 	for {
 		obsoleteKey, err := walk.walkRows(fromKey)
@@ -88,6 +89,6 @@ func (e *engine) walkLeaseKeys(lease LeaseID, fromKey []byte, visit func(key []b
 	}
 }
 
-func visitLeaseRows(db pebble.Reader, lease LeaseID, fromKey []byte, visit func(key []byte) bool) error {
-	return visitRows(db, appendLeaseRowKey(nil, lease, fromKey), leaseRowHeaderSizeBytes, func(key, _ []byte) bool { return visit(key) })
+func (e *engine) visitLeaseRows(db pebble.Reader, lease LeaseID, fromKey []byte, visit func(key []byte) bool) error {
+	return e.visitRows(db, appendLeaseRowKey(nil, lease, fromKey), leaseRowHeaderSizeBytes, func(key, _ []byte) bool { return visit(key) })
 }

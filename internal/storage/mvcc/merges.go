@@ -88,7 +88,7 @@ func (e *engine) isEstimateDue() bool {
 // estimateGarbage requires mergeSlot.
 func (e *engine) estimateGarbage(options valuestore.MergeOptions) error {
 	reclamation := e.durable.Load().reclamation
-	err := e.values.EstimateGarbage(AtRevision(e.getStateFloor()).toVersionID(), options)
+	err := e.values.EstimateGarbage(getVersionID(AtRevision(e.getStateFloor())), options)
 	if err == nil {
 		e.estimatedAt = &reclamation
 	}

@@ -298,8 +298,8 @@ func (d *testDisk) GetWorkingSpaceBytes() int64 {
 func getTuningOptions() map[string]mvcctest.Options {
 	return map[string]mvcctest.Options{
 		"tiny": {
-			Store: mvcc.ShrinkLatestTable(mvcc.DeferSmallDeletions(
-				mvcc.Options{IndexBytes: 1 << 20, ValueStoreBytes: 64 << 10, CopyDelay: time.Millisecond, Disk: &testDisk{maxStepBytes: 32 << 10}})),
+			Store: mvcc.UseSmallSteps(mvcc.ShrinkLatestTable(mvcc.DeferSmallDeletions(
+				mvcc.Options{IndexBytes: 1 << 20, ValueStoreBytes: 64 << 10, CopyDelay: time.Millisecond, Disk: &testDisk{maxStepBytes: 32 << 10}}))),
 			Log: raftlog.Options{SegmentSizeBytes: 16 << 10, CacheSizeBytes: 4 << 10},
 		},
 		"small": {

@@ -14,7 +14,7 @@ func (e *engine) addIfOversized(version *Version, batch *valuestore.Batch) bool 
 		return false
 	}
 	clone := version.Clone()
-	batch.AddStreamed(valuestore.RecordKey{Key: clone.Key, ID: clone.Sequence.toVersionID()}, sizeBytes, func(consume func([]byte)) error {
+	batch.AddStreamed(valuestore.RecordKey{Key: clone.Key, ID: getVersionID(clone.Sequence)}, sizeBytes, func(consume func([]byte)) error {
 		return e.streamLoggedValue(&clone, consume)
 	})
 	return true

@@ -139,7 +139,8 @@ func TestPendingDeletionsEqualModel(t *testing.T) {
 			f.CompactPhysically(f.Put("last", "value"))
 			requireEqualToModel(t, f.Store, f.Model)
 			rowCounts := mvcc.CountDataRows(t, f.Store)
-			require.Len(t, f.Model.GetRange(mvcc.KeyRange{}, mvcc.AtRevision(f.Model.GetRevision())), rowCounts['k'])
+			require.Len(t, f.Model.GetRange(mvcc.KeyRange{}, mvcc.AtRevision(f.Model.GetRevision())), rowCounts['C'])
+			require.Zero(t, rowCounts['D']+rowCounts['H']+rowCounts['k'])
 			require.Zero(t, rowCounts['r'])
 			f.Close()
 			recorder.checkImages(t, f.Model, func(*testing.T, *mvcctest.Fixture, crashImage) {})
@@ -213,9 +214,11 @@ func TestLargeDeletionIsAppliedWithBoundedWork(t *testing.T) {
 			require.Equal(t, mvcc.DeletedCount{KeyCount: keyCount}, putAndDelete(), "earlier formats have no pending deletions")
 
 			f.UpgradeFormat()
+			mvcc.CompleteConversion(t, f.Store)
 			count := putAndDelete()
+			require.NoError(t, f.Store.Flush(t.Context()))
 			deletionIndex := f.Store.GetAppliedState().Index
-			require.Equal(t, 3*keyCount+immediateCount, mvcc.CountDataRows(t, f.Store)['k'])
+			require.Equal(t, keyCount+immediateCount, mvcc.CountDataRows(t, f.Store)['D'])
 			f.Put(string(puts[keyCount-1].Key), "created again")
 			for !count.IsComplete() {
 				require.NoError(t, f.Store.CountDeletedKeysInStep(&count))
@@ -224,7 +227,7 @@ func TestLargeDeletionIsAppliedWithBoundedWork(t *testing.T) {
 			require.Equal(t, deletionIndex-1, f.Store.GetExpandedIndex(), "disk credit must not count the deletion as written")
 
 			requireEqualToModel(t, f.Store, f.Model)
-			require.Equal(t, 4*keyCount+1, mvcc.CountDataRows(t, f.Store)['k'], "MeasureDeletionSizes must wait for the tombstones")
+			require.Equal(t, 2*keyCount, mvcc.CountDataRows(t, f.Store)['D'], "MeasureDeletionSizes must wait for the tombstones")
 			require.Equal(t, deletionIndex+1, f.Store.GetExpandedIndex())
 		})
 	}

@@ -19,7 +19,7 @@ func (e *engine) generateChunk(d *pendingDeletion, position deletionPosition, ch
 	if err != nil {
 		return err
 	}
-	defer closeIterator(finder.iterator, &err)
+	defer finder.close(&err)
 	var lookupError error
 	addEvent := func(version *Version, _ int) bool {
 		event := storedEvent{Event: Event{Version: Version{Key: version.Key, Sequence: chunk.next.sequence}, IsDelete: true}}
@@ -47,8 +47,8 @@ func (e *engine) generateChunk(d *pendingDeletion, position deletionPosition, ch
 	if err != nil {
 		return err
 	}
-	defer closeIterator(neighbors.iterator, &err)
-	err = visitRows(e.index, appendLeaseRowKey(nil, d.lease, position.key), leaseRowHeaderSizeBytes, func(key, _ []byte) bool {
+	defer neighbors.close(&err)
+	err = e.visitRows(e.index, appendLeaseRowKey(nil, d.lease, position.key), leaseRowHeaderSizeBytes, func(key, _ []byte) bool {
 		if keyBudget--; keyBudget < 0 {
 			chunk.next.key = bytes.Clone(key)
 			return false
@@ -159,7 +159,7 @@ func (s *Store) CountDeletedKeysInStep(count *DeletedCount) (err error) {
 	if e.generation != d.generation {
 		return fmt.Errorf("%w: a snapshot has replaced the deletion at %s", ErrCompacted, d.start)
 	}
-	defer e.index.ReleaseIterator(e.index.AdmitIterator(keyTables))
+	defer e.index.ReleaseIterator(e.index.AdmitIterator(e.getKeyTables()))
 	_, err = e.readChunk(d, position, &deletionChunk{events: make([]byte, 0, e.limits.deletionChunkBytes+eventRowSizeBytes)})
 	return err
 }

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
 	"levee.example/levee/internal/base/wait"
+	"levee.example/levee/internal/storage/mvcc/keyindex"
 	"levee.example/levee/internal/storage/mvcc/valuestore"
 )
 
@@ -67,7 +69,7 @@ func (x *deletionExpander) expandChunk(ctx context.Context, d *pendingDeletion, 
 		if err := e.generateChunk(d, position, &x.chunk); err != nil {
 			return err
 		}
-		return x.writeChunk(d)
+		return x.writeChunk(ctx, d)
 	})
 	if err != nil {
 		return err
@@ -81,16 +83,21 @@ func (x *deletionExpander) expandChunk(ctx context.Context, d *pendingDeletion, 
 }
 
 // writeChunk commits the rows of x.chunk, atomically with the progress of d.
-func (x *deletionExpander) writeChunk(d *pendingDeletion) (err error) {
+func (x *deletionExpander) writeChunk(ctx context.Context, d *pendingDeletion) (err error) {
 	e, next := x.engine, x.chunk.next
 	batch := newIndexBatch(e)
 	defer batch.close()
 	var event storedEvent
 	var leased []Version
+	var converted []keyindex.LateDeletion
 	eventRow := x.chunk.events
 	for decoder := (rowDecoder{data: eventRow}); len(decoder.data) > 0; {
 		decoder.readEvent(&event, e.generation)
-		batch.setKeyRow(&event.Event)
+		if e.layout.Load().isConverted(event.Version.Key) {
+			converted = append(converted, keyindex.LateDeletion{Key: event.Version.Key, Sequence: event.Version.Sequence})
+		} else {
+			batch.setKeyRow(&event.Event)
+		}
 		if rowBytes := len(eventRow) - len(decoder.data); rowBytes >= eventRowSizeBytes || len(decoder.data) == 0 {
 			batch.setSequenceRow(eventRowTag, event.Version.Sequence, eventRow[:rowBytes])
 			eventRow = decoder.data
@@ -119,41 +126,42 @@ func (x *deletionExpander) writeChunk(d *pendingDeletion) (err error) {
 			return err
 		}
 	}
-	return d.commitChunk(batch, next)
+	commitChunk := func() error { return d.commitChunk(batch, next) }
+	if len(converted) == 0 {
+		return commitChunk()
+	}
+	return e.keys.ApplyLateDeletions(ctx, d.start, converted, batch.batch, commitChunk)
 }
 
 // afterAllEvents is the read point that also sees the events that are not published.
 var afterAllEvents = AtRevision(math.MaxInt64)
 
-// detachKeys deletes the lease row of each of versions, unless a Put from start on has attached the key
-// to the same lease. The row then belongs to that Put, and whatever supersedes it deletes the row.
+// detachKeys deletes the lease row of each of versions, unless a Put from start on has attached the key to the same lease, and
+// is the latest one or awaits a later deletion. The row then belongs to that Put, and whatever supersedes it deletes the row.
 func (x *deletionExpander) detachKeys(batch *indexBatch, versions []Version, start Sequence) (err error) {
-	iterator, err := x.engine.index.NewIter(new(getKeyRowBounds(KeyRange{})))
+	finder, err := x.engine.newKeyFinder()
 	if err != nil {
 		return err
 	}
-	defer closeIterator(iterator, &err)
-	var rowKey []byte
+	defer finder.close(&err)
+	points := []Sequence{afterAllEvents}
+	for _, later := range finder.pending {
+		if later.start.Compare(start) > 0 {
+			points = append(points, later.start.GetPredecessor())
+		}
+	}
+	finder.pending = nil
 	for _, deleted := range versions {
-		var later Version
-		rowKey = appendKeyRowKey(rowKey[:0], deleted.Key, afterAllEvents)
-		// The row of the deleted version ends the loop, at the latest.
-		for isValid := iterator.SeekGE(rowKey); isValid && later.Lease != deleted.Lease; isValid = iterator.Next() {
-			if _, later.Sequence = decodeKeyRowKey(iterator.Key()); later.Sequence.Compare(start) < 0 {
-				break
-			}
-			if rowValue := iterator.Value(); len(rowValue) > 0 {
-				err = cmp.Or(err, decodeKeyRowValue(rowValue, &later, x.engine.generation))
-			}
+		isAttachedAt := func(at Sequence) bool {
+			state, findError := finder.findKey(deleted.Key, at)
+			err = cmp.Or(err, findError)
+			return state.version.Lease == deleted.Lease && state.version.Sequence.Compare(start) >= 0
 		}
-		if err = cmp.Or(err, iterator.Error()); err != nil {
-			return err
-		}
-		if later.Lease != deleted.Lease {
+		if !slices.ContainsFunc(points, isAttachedAt) {
 			batch.detachKey(deleted.Lease, deleted.Key)
 		}
 	}
-	return nil
+	return err
 }
 
 // GetExpandedIndex returns an applied index up to which all deletions have written their rows. It takes no lock.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // tablePendingDeletions holds each pendingDeletion. Unlike other records, these differ between members and are not hashed.
@@ -59,11 +57,11 @@ func (s *pendingSet) removeDeletion(removed *pendingDeletion) {
 	s.list.Store(new(slices.DeleteFunc(slices.Clone(s.getPending()), func(d *pendingDeletion) bool { return d == removed })))
 }
 
-func (s *pendingSet) loadDeletions(db pebble.Reader, generation uint32) error {
+func (s *pendingSet) loadDeletions(e *engine) error {
 	var decodeError error
-	err := visitRows(db, encodeRecordRowKey(tablePendingDeletions, nil), recordRowHeaderSizeBytes, func(name, rowValue []byte) bool {
+	err := e.visitRows(e.index, encodeRecordRowKey(tablePendingDeletions, nil), recordRowHeaderSizeBytes, func(name, rowValue []byte) bool {
 		var d *pendingDeletion
-		if d, decodeError = decodePendingDeletion(name, rowValue, generation); decodeError == nil {
+		if d, decodeError = decodePendingDeletion(name, rowValue, e.generation); decodeError == nil {
 			s.addDeletion(d)
 		}
 		return decodeError == nil

@@ -2,6 +2,8 @@ package mvcc
 
 import (
 	"fmt"
+
+	"levee.example/levee/internal/storage/mvcc/keyindex"
 )
 
 // acquireEngineAt is acquireEngine for a read at revision.
@@ -67,7 +69,7 @@ func (s *Store) walkVersions(r KeyRange, points []Sequence, keyBudget *int, visi
 		return nil, err
 	}
 	defer s.releaseEngine(&err)
-	defer e.index.ReleaseIterator(e.index.AdmitIterator(keyTables))
+	defer e.index.ReleaseIterator(e.index.AdmitIterator(e.getKeyTables()))
 	return e.walkSkippingEmptyRanges(r, points, keyBudget, visit)
 }
 
@@ -102,5 +104,25 @@ func (s *Store) VisitRecords(table Table, visit func(key, value []byte) bool) (e
 	}
 	defer s.releaseEngine(&err)
 	defer e.index.ReleaseIterator(e.index.AdmitIterator(otherTables))
-	return visitRows(e.index, encodeRecordRowKey(table, nil), recordRowHeaderSizeBytes, visit)
+	return e.visitRows(e.index, encodeRecordRowKey(table, nil), recordRowHeaderSizeBytes, visit)
+}
+
+// VisitVersionsDescendingInStep is VisitVersionsInStep in descending key order. nextEnd is the
+// End of the range in which to continue, or nil if the walk has ended. maxKeyCount must be positive.
+func (s *Store) VisitVersionsDescendingInStep(r KeyRange, at Sequence, maxKeyCount int, visit func(*Version) bool) (keyCount int, nextEnd []byte, err error) {
+	e, err := s.acquireEngineAt(at.Revision)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer s.releaseEngine(&err)
+	defer e.index.ReleaseIterator(e.index.AdmitIterator(e.getKeyTables()))
+	parts, err := e.emptyRanges.removeFromRange(r, []Sequence{at})
+	keyBudget, isStopped := maxKeyCount, false
+	for index := len(parts) - 1; index >= 0 && err == nil && !isStopped && nextEnd == nil; index-- {
+		nextEnd, err = e.walkInDirection(parts[index], []Sequence{at}, keyindex.Descending, &keyBudget, func(version *Version, _ int) bool {
+			isStopped = !visit(version)
+			return !isStopped
+		})
+	}
+	return maxKeyCount - keyBudget, nextEnd, err
 }

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -34,7 +35,7 @@ func (e *engine) recoverState() error {
 	if durable.revisionGaps, err = e.readRevisionGaps(); err != nil {
 		return err
 	}
-	if err := e.deletions.loadDeletions(e.index, e.generation); err != nil {
+	if err := e.deletions.loadDeletions(e); err != nil {
 		return err
 	}
 	e.published.Store(&publishedState{indexState: durable.indexState, clusterState: clusterState})
@@ -44,6 +45,9 @@ func (e *engine) recoverState() error {
 	e.stateFloor.Store(int64(e.reclamation.stateFloor))
 	e.firstNeededSegment = e.options.Log.GetSegmentID(0)
 	e.refreshStatistics()
+	if err := e.openKeyIndex(); err != nil {
+		return err
+	}
 	if err := e.verifyLoggedValues(); err != nil || e.options.isReadOnly {
 		return err
 	}
@@ -71,10 +75,12 @@ func (e *engine) undoLastEventRows(lowerBound, upperBound []byte, durableRevisio
 	if err != nil {
 		return nil, err
 	}
-	defer closeIterator(finder.iterator, &err)
+	defer finder.close(&err)
 	batch := newIndexBatch(e)
 	defer batch.close()
 	var events []storedEvent
+	var convertedKeys [][]byte
+	layout, keyBytes := e.layout.Load(), 0
 	for isValid := iterator.Last(); isValid && remainingBound == nil; {
 		decoder := rowDecoder{data: iterator.Value()}
 		for events = events[:0]; len(decoder.data) > 0; {
@@ -85,25 +91,33 @@ func (e *engine) undoLastEventRows(lowerBound, upperBound []byte, durableRevisio
 			return nil, err
 		}
 		for _, event := range slices.Backward(events) {
+			if key := event.Version.Key; layout.isConverted(key) {
+				convertedKeys, keyBytes = append(convertedKeys, slices.Clone(key)), keyBytes+len(key)+positionOverheadBytes
+			} else {
+				batch.deleteKeyRow(key, event.Version.Sequence)
+			}
 			undoEvent(batch, &event.Event)
 			if err := restoreDurableAttachment(batch, finder, &event.Version, durableRevision); err != nil {
 				return nil, err
 			}
 		}
 		batch.deleteRow(iterator.Key())
-		if batch.getSizeBytes() >= e.limits.batchBytes {
+		if batch.getSizeBytes()+keyBytes >= e.limits.batchBytes {
 			remainingBound = slices.Clone(iterator.Key())
 		}
 		isValid = iterator.Prev()
 	}
-	return remainingBound, batch.commitChanges()
+	if len(convertedKeys) == 0 {
+		return remainingBound, batch.commitChanges()
+	}
+	slices.SortFunc(convertedKeys, bytes.Compare)
+	return remainingBound, e.keys.RollBack(e.taskContext, AtRevision(durableRevision), slices.CompactFunc(convertedKeys, bytes.Equal), batch.batch, batch.commitChanges)
 }
 
-// undoEvent deletes the rows of event, and restores the key's lease attachment to that of the
+// undoEvent deletes the inline row of event, and restores the key's lease attachment to that of the
 // preceding revision.
 func undoEvent(batch *indexBatch, event *Event) {
 	key := event.Version.Key
-	batch.deleteKeyRow(key, event.Version.Sequence)
 	if hasCreatedInlineRow(event) {
 		batch.deleteSequenceRow(inlineRowTag, event.Version.getValueSequence())
 	}

@@ -66,6 +66,9 @@ func TestRandomHistoriesEqualRelease(t *testing.T) {
 	}
 }
 
+// useSmallSteps is replaced by a file that release 0.5.0 lacks.
+var useSmallSteps = func(options mvcc.Options) mvcc.Options { return options }
+
 // comparedHistory derives every choice from its seed and from results that all stores must share.
 type comparedHistory struct {
 	t    *testing.T
@@ -97,6 +100,9 @@ func runComparedHistory(t *testing.T, seed uint64) (transcript []string) {
 	}
 	if h.faults.IntN(2) == 0 {
 		h.options = mvcc.DisableExpansion(h.options)
+	}
+	if seed%4 >= 2 {
+		h.options = useSmallSteps(h.options)
 	}
 	for number := range []int{30, 120, 30, 200, 30, 3000}[seed%6] {
 		h.keys = append(h.keys, append([]byte{"\x00\rab\xff"[number%5], byte(number / 5 >> 6), byte(number / 5 & 63)}[:min(1+number/5, 3)], padding...))

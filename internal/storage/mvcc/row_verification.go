@@ -2,8 +2,10 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"reflect"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -39,6 +41,9 @@ type rowVerifier struct {
 func (s *Store) VerifyRows() error {
 	v := &rowVerifier{engine: s.engine.Load()}
 	v.current, v.compacted = s.GetRevisions()
+	if v.engine.layout.Load().hasConvertedKeys() {
+		return v.verifyByLookups()
+	}
 	for tag, addRow := range map[byte]func(rowKey, rowValue []byte) error{eventRowTag: v.addEventRow, keyRowTag: v.addKeyRow, leaseRowTag: v.addLeaseRow} {
 		if err := v.scanRows(tag, addRow); err != nil {
 			return err
@@ -47,6 +52,10 @@ func (s *Store) VerifyRows() error {
 	if v.keyRowVersions != v.eventRowVersions {
 		return fmt.Errorf("%w: after revision %d, the %d versions in key rows differ from the %d in event rows", ErrCorrupt, v.compacted, v.keyRowVersions.rowCount, v.eventRowVersions.rowCount)
 	}
+	return v.compareAttachments()
+}
+
+func (v *rowVerifier) compareAttachments() error {
 	if v.leasedKeys != v.attachments && !v.hasUnpublishedRow {
 		return fmt.Errorf("%w: the %d leased keys differ from the %d lease attachments", ErrCorrupt, v.leasedKeys.rowCount, v.attachments.rowCount)
 	}
@@ -119,4 +128,37 @@ func (v *rowVerifier) addAttachment(digest *rowDigest, key []byte, lease LeaseID
 func (v *rowVerifier) lacksTombstone(key []byte, version *Version) bool {
 	deletion := v.engine.deletions.getPending().findDeletion(key, version, v.lastSequence)
 	return deletion != nil && !IsBeforeEnd(key, deletion.getExpandedPosition().key)
+}
+
+// verifyByLookups is VerifyRows for any layout. It finds the version of each event and its predecessor, and the leases of the live keys.
+func (v *rowVerifier) verifyByLookups() (err error) {
+	e := v.engine
+	finder, err := e.newKeyFinder()
+	if err != nil {
+		return err
+	}
+	defer finder.close(&err)
+	walkError := e.walkStoredEvents(Sequence{Revision: v.compacted + 1}, afterAllEvents, nil, func(event *storedEvent) bool {
+		key, sequence := event.Version.Key, event.Version.Sequence
+		if v.hasUnpublishedRow = sequence.Revision > v.current; v.hasUnpublishedRow {
+			return false
+		}
+		after, afterError := finder.findKey(key, sequence)
+		before, beforeError := finder.findKey(key, AtRevision(sequence.Revision-1))
+		isEqual := after.isLive != event.IsDelete && (event.IsDelete || reflect.DeepEqual(after.getVersion(key), event.Version)) && reflect.DeepEqual(before.getVersion(key), event.Previous)
+		if err = cmp.Or(afterError, beforeError); err == nil && !isEqual {
+			err = fmt.Errorf("%w: the versions of key %q differ from its event %s", ErrCorrupt, key, sequence)
+		}
+		return err == nil
+	})
+	err = cmp.Or(err, walkError, v.scanRows(leaseRowTag, v.addLeaseRow))
+	for remaining := (KeyRange{Start: []byte{}}); remaining.Start != nil && err == nil; {
+		remaining.Start, err = e.walkVersions(remaining, []Sequence{AtRevision(v.current)}, new(maxKeysPerIterator), func(live *Version, _ int) bool {
+			if live.Lease != NoLease {
+				v.addAttachment(&v.leasedKeys, live.Key, live.Lease)
+			}
+			return true
+		})
+	}
+	return cmp.Or(err, v.compareAttachments())
 }

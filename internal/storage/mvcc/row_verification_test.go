@@ -46,7 +46,7 @@ func TestVerifyRowsIgnoresAnInterruptedWrite(t *testing.T) {
 		}
 		require.NoError(t, err)
 		writer.EndRevision()
-		for _, commitRows := range []func(*mvcc.Writer) error{mvcc.CommitEventRows, mvcc.CommitAllRows} {
+		for _, commitRows := range []func(*mvcc.Writer) error{mvcc.CommitAllRows} {
 			require.NoError(t, commitRows(writer))
 			require.NoError(t, f.Store.VerifyRows(), "key %q", key)
 		}

@@ -1,14 +1,14 @@
 // Package mvcc stores every version of every key until it is compacted, in bounded memory.
 //
 // The Raft log is the history: a Put writes only small index rows, which point at the value in its
-// log entry. The index (Pebble, without a write-ahead log) has one key row per version, for reads in
-// key order, and event rows, for reads in revision order. A background copier moves the values that
+// log entry. The index (Pebble, without a write-ahead log) has event rows, for reads in revision order.
+// Package keyindex derives from them what reads in key order need. A background copier moves the values that
 // are not quickly superseded into the value store, which holds them in key order. Physical compaction
 // walks the event rows and deletes what each event superseded.
 //
 // No value ever loses its only copy:
 //   - The copier reads only events that the index has flushed.
-//   - Physical compaction never passes the copier.
+//   - Physical compaction never passes the copier, or the checkpoint of package keyindex.
 //   - A log segment is needed until the copier has passed it, and the index has flushed the deletion
 //     of every version in it that the copier skipped.
 //   - A merge in the value store drops a value only if the index has flushed the deletion of its version.
@@ -49,7 +49,7 @@ type Store struct {
 	// writeMutex is held from BeginWrite to Commit, and by Replace and Close. It protects writer.
 	writeMutex sync.Mutex
 	writer     Writer
-	// writerStepCount counts the calls of Writer.commitBatch.
+	// writerStepCount counts the calls of Writer.flushBatch.
 	writerStepCount atomic.Uint64
 	// engineMutex is held shared by reads, and exclusively while the engine closes and reopens.
 	// It protects isClosed. engine is never nil, and its atomic fields stay readable after it closes.
@@ -94,7 +94,7 @@ func Open(options Options) (*Store, error) {
 	s.detachTables = options.IndexTables.Attach(func(int64) int64 {
 		e := s.engine.Load()
 		return e.index.GetMetadataUsage().SizeBytes + e.deletions.getPending().getSizeBytes(e.limits.deletionChunkBytes) +
-			e.deletions.getExpanded().getSizeBytes(expandedOverheadBytes) + e.emptyRanges.getSizeBytes()
+			e.deletions.getExpanded().getSizeBytes(expandedOverheadBytes) + e.emptyRanges.getSizeBytes() + e.keys.GetSizeBytes()
 	})
 	s.metrics = newMetrics(s)
 	s.startEngine(e)

@@ -41,12 +41,12 @@ func TestStaleExtentInTheMiddleOfATableIsCorruption(t *testing.T) {
 		f.Flush()
 	}
 	f.Close()
-	// Each flush has written a large table of event rows, and then one of key rows.
+	// Each flush has written a large table of current rows, and then one of event rows.
 	var tables [][]byte
 	damageFiles(t, fs, path.Join(mvcctest.StoreDirectory, "index/*.sst"), func(contents []byte) []byte {
 		if len(contents) > extentEnd {
-			if tables = append(tables, bytes.Clone(contents)); len(tables) == 4 {
-				copy(contents[extentStart:extentEnd], tables[1][extentStart:])
+			if tables = append(tables, bytes.Clone(contents)); len(tables) == 3 {
+				copy(contents[extentStart:extentEnd], tables[0][extentStart:])
 			}
 		}
 		return contents

@@ -35,15 +35,14 @@ func TestPutWithAReusedLeaseIDLeavesItsRevokePending(t *testing.T) {
 	})
 }
 
-func TestFirstDeletionSkipsARunOfDeletedKeys(t *testing.T) {
+func TestWalkExaminesNoKeyThatWasDeletedBeforeACheckpoint(t *testing.T) {
 	t.Parallel()
-	expectedfailure.Run(t, "apply has examined every deleted key", func(t *testing.T) {
-		f, puts := newLargeLeaseFixture(t)
-		var deletions []mvcctest.Operation
-		for _, put := range puts {
-			deletions = append(deletions, mvcctest.NewDelete(put.Key))
-		}
-		f.Apply(deletions...)
-		require.Less(t, mvcc.CountExaminedKeys(t, f.Store, mvcc.KeyRange{}), largeLeaseKeyCount, "apply has examined every deleted key")
-	})
+	f, puts := newLargeLeaseFixture(t)
+	var deletions []mvcctest.Operation
+	for _, put := range puts[1:] {
+		deletions = append(deletions, mvcctest.NewDelete(put.Key))
+	}
+	f.Apply(deletions...)
+	f.Flush()
+	require.Equal(t, 1, mvcc.CountExaminedKeys(t, f.Store, mvcc.KeyRange{}))
 }

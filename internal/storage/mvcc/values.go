@@ -100,7 +100,7 @@ func (s *Store) PrefetchValues(versions []Version) (err error) {
 		switch version := &versions[index]; {
 		case !version.hasLoggedValue():
 		case version.address.position.GetSegmentID() < firstSegment:
-			keys = append(keys, valuestore.RecordKey{Key: version.Key, ID: version.getValueSequence().toVersionID()})
+			keys = append(keys, valuestore.RecordKey{Key: version.Key, ID: getVersionID(version.getValueSequence())})
 		default:
 			loggedIndexes = append(loggedIndexes, index)
 		}
@@ -275,7 +275,7 @@ func (r *valueReader) loadFromRuns(e *engine, isScan bool) error {
 	}
 	r.recordKeys = r.recordKeys[:0]
 	for _, index := range r.indexes {
-		r.recordKeys = append(r.recordKeys, valuestore.RecordKey{Key: r.group[index].Key, ID: r.group[index].getValueSequence().toVersionID()})
+		r.recordKeys = append(r.recordKeys, valuestore.RecordKey{Key: r.group[index].Key, ID: getVersionID(r.group[index].getValueSequence())})
 	}
 	return r.runReader.Read(e.values, r.recordKeys, isScan, func(keyIndex int, encoded []byte) { r.setEncoded(r.indexes[keyIndex], encoded) })
 }

@@ -78,7 +78,7 @@ func (w *Writer) DeleteRange(r KeyRange) (DeletedCount, error) {
 		keyCount += assumedPendingKeyCount
 	}
 	if keyCount >= minEmptyRangeKeyCount || w.engine.sparseRange.Load() != earlierSparseRange {
-		w.emptyRange = new(r.clone())
+		w.emptyRange = new(r.Clone())
 	}
 	if err := w.flushBatch(); err != nil {
 		return DeletedCount{}, err

@@ -94,7 +94,7 @@ func (w *Writer) VisitVersions(r KeyRange, visit func(*Version) bool) error {
 
 // walkRange is VisitVersions without the cache of single keys. keyCount includes the deleted keys that it examined.
 func (w *Writer) walkRange(r KeyRange, visit func(*Version) bool) (keyCount int, err error) {
-	if w.emptyRange != nil && w.emptyRange.containsRange(r) {
+	if w.emptyRange != nil && w.emptyRange.ContainsRange(r) {
 		return 0, w.err
 	}
 	points := []Sequence{w.GetSequence()}

@@ -10,7 +10,7 @@ import (
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
 )
 
-// Each write has dozens of concurrent insertions, and more keys than the Writer's cache has entries.
+// Each write has dozens of batches, and more keys than the Writer's cache has entries.
 func TestLargeWritesEqualModelAndSurviveCrashes(t *testing.T) {
 	t.Parallel()
 	const seed = 1
@@ -19,7 +19,7 @@ func TestLargeWritesEqualModelAndSurviveCrashes(t *testing.T) {
 	for index := range 400 {
 		w.keys = append(w.keys, fmt.Appendf(nil, "key%03d", index))
 	}
-	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.DeferSmallDeletions(mvcc.Options{FS: recorder.getFS(), IndexBytes: 1 << 20})})
+	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.UseSmallSteps(mvcc.DeferSmallDeletions(mvcc.Options{FS: recorder.getFS(), IndexBytes: 1 << 20}))})
 	replica := mvcctest.New(t, mvcctest.Options{Store: mvcc.DeferSmallDeletions(mvcc.Options{})})
 	f.UpgradeFormat()
 	replica.UpgradeFormat()
@@ -46,7 +46,6 @@ func TestExpansionKeepsLeaseRowsOfAnOpenWrite(t *testing.T) {
 	f.UpgradeFormat()
 	var puts []mvcctest.Operation
 	for index := range keyCount {
-		// One such key row fills an insertion.
 		puts = append(puts, mvcctest.Operation{Key: fmt.Appendf(nil, "%0500d", index), Lease: lease})
 	}
 	f.Apply(puts...)
@@ -58,6 +57,7 @@ func TestExpansionKeepsLeaseRowsOfAnOpenWrite(t *testing.T) {
 		require.NoError(t, err)
 		// The next chunk has the last two keys.
 		if index > 1 && index%2 == 1 {
+			require.NoError(t, mvcc.CommitAllRows(writer))
 			mvcc.ExpandChunk(t, f.Store)
 		}
 	}

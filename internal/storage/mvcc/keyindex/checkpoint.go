@@ -1,0 +1,170 @@
+package keyindex
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"levee.example/levee/internal/storage/index"
+	"levee.example/levee/internal/storage/mvcc/keyspace"
+)
+
+// sortEntry has a few bytes of a record's key, so that most comparisons touch no record.
+type sortEntry struct {
+	digits uint64
+	record recordOffset
+}
+
+// getSortedKeys returns the newest record of each key of a sealed table, in key order.
+func (t *recentTable) getSortedKeys() []sortEntry {
+	entries := make([]sortEntry, 0, t.keyCount.Load())
+	for slotIndex := range t.slots {
+		if record := recordOffset(t.slots[slotIndex].Load()); record != noRecord {
+			entries = append(entries, sortEntry{record: record})
+		}
+	}
+	t.sortEntries(entries, 0)
+	return entries
+}
+
+// sortEntries sorts keys that are equal before offset.
+func (t *recentTable) sortEntries(entries []sortEntry, offset int) {
+	// The last byte of digits is the number of key bytes before it, so a key precedes its extensions.
+	const digitBytes = 7
+	for len(entries) > 1 {
+		for entryIndex := range entries {
+			var digits [8]byte
+			digits[digitBytes] = byte(copy(digits[:digitBytes], t.getKey(entries[entryIndex].record)[offset:]))
+			entries[entryIndex].digits = binary.BigEndian.Uint64(digits[:])
+		}
+		slices.SortFunc(entries, func(a, b sortEntry) int { return cmp.Compare(a.digits, b.digits) })
+		// The largest group continues in this loop, which limits the depth of the recursion.
+		var largest []sortEntry
+		for offset += digitBytes; len(entries) > 0; {
+			count := 1
+			for count < len(entries) && entries[count].digits == entries[0].digits {
+				count++
+			}
+			group := entries[:count]
+			if entries = entries[count:]; len(group) > len(largest) {
+				group, largest = largest, group
+			}
+			t.sortEntries(group, offset)
+		}
+		entries = largest
+	}
+}
+
+// writeTable commits the changes of a sealed table. A crash in between is safe, because applyChanges skips what the rows have.
+func (x *Index) writeTable(ctx context.Context, table *recentTable) (err error) {
+	batch := x.options.Rows.NewBatch()
+	defer func() { err = errors.Join(err, batch.Close()) }()
+	commitBatch := func() error { return x.options.Rows.CommitBatch(ctx, batch) }
+	w := &tableWriter{table: table, remaining: table.getSortedKeys(), possiblyWritten: x.progress.started}
+	for isDone := false; !isDone && err == nil; batch.Reset() {
+		err = cmp.Or(ctx.Err(), x.updateRows(ctx, batch, commitBatch, func(u *updater) {
+			u.progress.started = keyspace.GetLaterSequence(u.progress.started, table.last)
+			if isDone = w.fillBatch(u); isDone {
+				u.progress.completed = table.last
+			}
+		}))
+	}
+	return err
+}
+
+// tableWriter is the position of a checkpoint in its table.
+type tableWriter struct {
+	table     *recentTable
+	remaining []sortEntry
+	// chain holds the unwritten records of the first remaining key, newest first. It is empty before that key.
+	chain []recordOffset
+	// An interrupted checkpoint may have written the changes through possiblyWritten.
+	possiblyWritten keyspace.Sequence
+	row, nextRow    versionRow
+}
+
+// fillBatch reports whether the table has ended.
+func (w *tableWriter) fillBatch(u *updater) bool {
+	for len(w.remaining) > 0 && u.err == nil {
+		if len(w.chain) == 0 {
+			for record := w.remaining[0].record; record != noRecord; record = w.table.getPrevious(record) {
+				w.chain = append(w.chain, record)
+			}
+		}
+		if w.applyChanges(u, w.table.getKey(w.remaining[0].record)); len(w.chain) == 0 {
+			w.remaining = w.remaining[1:]
+		}
+		if u.batch.Len() >= u.index.options.BatchBytes {
+			break
+		}
+	}
+	return len(w.remaining) == 0
+}
+
+// applyChanges consumes w.chain, until the batch is full.
+func (w *tableWriter) applyChanges(u *updater, key []byte) {
+	first := w.table.getChange(w.chain[len(w.chain)-1])
+	mayBeWritten := first.Sequence.Compare(w.possiblyWritten) <= 0
+	var stored versionRow
+	if first.kind != Creation || mayBeWritten || u.index.options.HasPendingDeletions() {
+		stored = u.readCurrentRow(key)
+	}
+	newest, _, _ := u.findVersion(stored, afterAllChanges)
+	written := newest.Sequence
+	if len(stored) == 0 && mayBeWritten {
+		u.visitEndedRows(DeletedRowTag, key, first.Sequence, func(end keyspace.Sequence, _ versionRow) { written = end })
+	}
+	// What the version at the floor has superseded is garbage.
+	_, _, retainedBytes := u.findVersion(stored, u.floor)
+	w.row = append(w.row[:0], stored[:retainedBytes]...)
+	for hasRoom := true; hasRoom && len(w.chain) > 0; hasRoom = u.batch.Len() < u.index.options.BatchBytes {
+		next := w.table.getChange(w.chain[len(w.chain)-1])
+		if w.chain = w.chain[:len(w.chain)-1]; next.Sequence.Compare(written) > 0 {
+			w.applyChange(u, key, next)
+		}
+	}
+	if len(stored) > 0 || len(w.row) > 0 {
+		u.setCurrentRow(key, w.row)
+	}
+}
+
+// applyChange replaces w.row.
+func (w *tableWriter) applyChange(u *updater, key []byte, next change) {
+	if len(w.row) == 0 && next.kind != Creation {
+		u.recordError(fmt.Errorf("%w: key %q has no row before its change at %s", index.ErrCorrupt, key, next.Sequence))
+		return
+	}
+	countChange := 0
+	switch next.kind {
+	case Creation:
+		if len(w.row) > 0 {
+			w.endPendingRow(u, key, next.Sequence)
+		}
+		w.nextRow, countChange = appendVersion(append(w.nextRow[:0], 0), next.Version), 1
+	case Update:
+		w.nextRow = append(appendVersion(append(w.nextRow[:0], w.row[0]), next.Version), w.row[1:]...)
+	case Rollover:
+		u.setEndedRow(HistoryRowTag, key, next.Sequence, w.row)
+		w.nextRow = appendVersion(append(w.nextRow[:0], rowFlagContinuesHistory), next.Version)
+	case Deletion:
+		u.setEndedRow(DeletedRowTag, key, next.Sequence, w.row)
+		w.nextRow, countChange = w.nextRow[:0], -1
+	}
+	w.row, w.nextRow = w.nextRow, w.row
+	u.buckets.recordChange(key, next.Version, countChange)
+}
+
+// endPendingRow ends w.row at the start of its pending deletion. No read point lies between that and the key's own event.
+func (w *tableWriter) endPendingRow(u *updater, key []byte, creation keyspace.Sequence) {
+	deleted, _, _ := u.findVersion(w.row, afterAllChanges)
+	start, isFound := u.index.options.FindPendingDeletion(key, deleted, creation)
+	if !isFound {
+		u.recordError(fmt.Errorf("%w: key %q has the version %s before its creation at %s", index.ErrCorrupt, key, deleted.Sequence, creation))
+		return
+	}
+	u.setEndedRow(DeletedRowTag, key, start, w.row)
+	u.buckets.recordChange(key, Version{Sequence: start}, -1)
+}
