@@ -63,6 +63,9 @@ func (e *evaluator) evaluateCompare(c *compare) (bool, error) {
 // evaluateRangeMetadata needs one walk and copies no key. It stops only at the end of a step,
 // because the cost decides rejections, and must equal the cost that release 0.1.0 computes.
 func (e *evaluator) evaluateRangeMetadata(c compare) (bool, error) {
+	if holds, err := e.proveRangeCompare(&c); holds || err != nil {
+		return holds, err
+	}
 	holds, isEmpty, stepBytes := true, true, 0
 	err := e.state.VisitVersions(mvcc.NewKeyRange(c.key, c.rangeEnd), func(version *mvcc.Version) bool {
 		holds, isEmpty = holds && c.holdsForMetadata(version), false
