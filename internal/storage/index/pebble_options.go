@@ -24,6 +24,9 @@ const (
 	indexBlockSizeBytes = 64 << 10
 )
 
+// Level0Threshold is varied by the prototype.
+var Level0Threshold = level0CompactionDepth
+
 // newPebbleOptions returns Pebble's configuration. journal/storage-layout.md has the measurements behind it.
 func (x *Index) newPebbleOptions() *pebble.Options {
 	options, memtableBytes := &x.options, x.limits.memtableBytes
@@ -36,7 +39,7 @@ func (x *Index) newPebbleOptions() *pebble.Options {
 		Cache:                       options.Cache.blocks,
 		MemTableSize:                uint64(memtableBytes),
 		MemTableStopWritesThreshold: 3,
-		L0CompactionThreshold:       level0CompactionDepth,
+		L0CompactionThreshold:       Level0Threshold,
 		L0StopWritesThreshold:       level0StallDepth,
 		LBaseMaxBytes:               2 * memtableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
