@@ -24,9 +24,6 @@ const (
 	indexBlockSizeBytes = 64 << 10
 )
 
-// Level0Threshold is varied by the prototype.
-var Level0Threshold = level0CompactionDepth
-
 // newPebbleOptions returns Pebble's configuration. journal/storage-layout.md has the measurements behind it.
 func (x *Index) newPebbleOptions() *pebble.Options {
 	options, memtableBytes := &x.options, x.limits.memtableBytes
@@ -39,7 +36,7 @@ func (x *Index) newPebbleOptions() *pebble.Options {
 		Cache:                       options.Cache.blocks,
 		MemTableSize:                uint64(memtableBytes),
 		MemTableStopWritesThreshold: 3,
-		L0CompactionThreshold:       Level0Threshold,
+		L0CompactionThreshold:       level0CompactionDepth,
 		L0StopWritesThreshold:       level0StallDepth,
 		LBaseMaxBytes:               2 * memtableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },

@@ -9,7 +9,7 @@ import (
 )
 
 // VersionsPerRow is part of the format. A write rewrites half as many on average, and compaction deletes one row for as many.
-var VersionsPerRow int64 = 8
+const VersionsPerRow = 8
 
 // Kind says what an event does to the rows of its key.
 type Kind uint8
