@@ -7,6 +7,39 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestLeaderWithAHungDiskLeaves(t *testing.T) {
+	runWithDefaultTimeouts(t, 3, keepConfiguration, func(s *simulation, m []*machine) {
+		m[0].isDiskStalled = true
+		s.runWithRequests(normalLatencyTimeout, m[1])
+		s.check(!m[0].isLeader(), "the member with the hung disk still leads")
+		m[1].commitWrites(1, 10)
+	})
+}
+
+func TestLeaderStaysIfAllDisksAreSlow(t *testing.T) {
+	runWithDefaultTimeouts(t, 3, keepConfiguration, func(s *simulation, m []*machine) {
+		applyToAll(func(m *machine) { m.syncTime = 4 * secondTime }, m...)
+		s.requireNoElection(func() { s.runWithRequests(30*secondTime, m[1]) })
+	})
+}
+
+func TestLeaderLeavesOnlyForVotersWithMoreDiskSpace(t *testing.T) {
+	for name, space := range map[string]DiskSpace{"low": DiskSpaceLow, "exhausted": DiskSpaceExhausted} {
+		t.Run(name, func(t *testing.T) {
+			runWithDefaultTimeouts(t, 3, keepConfiguration, func(s *simulation, m []*machine) {
+				applyToAll(func(m *machine) { m.setDiskSpace(space) }, m[1:]...)
+				s.runFor(secondTime)
+				m[0].setDiskSpace(space)
+				s.requireNoElection(func() { s.runFor(12 * secondTime) })
+				applyToAll(func(m *machine) { m.setDiskSpace(DiskSpaceAvailable) }, m[1:]...)
+				s.check(s.runUntil(2*secondTime, func() bool { return m[1].isLeader() || m[2].isLeader() }), "no voter with disk space leads")
+				m[2].commitWrites(3, 10)
+				m[0].setDiskSpace(DiskSpaceAvailable)
+			})
+		})
+	}
+}
+
 // The simulation checks the size of the queue after each step. No other voter can take over.
 func TestLeaderWithAHungDiskQueuesBoundedOutput(t *testing.T) {
 	t.Parallel()
