@@ -9,6 +9,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"levee.example/levee/internal/base/diskio"
+	"levee.example/levee/internal/storage/datadir"
+	"levee.example/levee/internal/storage/raftlog"
 )
 
 // recycledSpaceFS is full while logPath has a file that awaits recycling.
@@ -45,4 +49,23 @@ func TestSnapshotTakesTheSpaceOfDeletedSegments(t *testing.T) {
 
 	_, err = receiver.manager.Receive(t.Context(), bytes.NewReader(sender.encodeSnapshot(t)))
 	require.NoError(t, err)
+}
+
+// A copy must have no vote in the comparison of contents.
+func TestSnapshotOfAnUncomparedStoreIsInstalledAsACopy(t *testing.T) {
+	t.Parallel()
+	fs := vfs.NewMem()
+	sender, receiver := openMember(t, fs), openMember(t, vfs.NewMem())
+	sender.writeHistory(40)
+	require.NoError(t, diskio.ReplaceFile(fs, fs.PathJoin(sender.directory.GetGeneration().StorePath, datadir.UncomparedMarkerName), nil))
+	staged, err := receiver.manager.Receive(t.Context(), bytes.NewReader(sender.encodeSnapshot(t)))
+	require.NoError(t, err)
+	require.NoError(t, staged.Install(raftlog.State{Term: 9}))
+
+	for member, isCopy := range map[*testMember]bool{sender: false, receiver: true} {
+		state, err := member.directory.GetComparisonState()
+		require.NoError(t, err)
+		require.True(t, state.IsUncompared)
+		require.Equal(t, isCopy, state.IsCopy)
+	}
 }
