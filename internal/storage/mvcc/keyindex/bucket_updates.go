@@ -143,10 +143,4 @@ func (x *Index) measureBucket(keyRange keyspace.KeyRange, b *bucket, batch *pebb
 }
 
 // getSeparator returns the shortest prefix of high that is above low.
-func getSeparator(low, high []byte) []byte {
-	sharedBytes := 0
-	for sharedBytes < len(low) && low[sharedBytes] == high[sharedBytes] {
-		sharedBytes++
-	}
-	return high[:sharedBytes+1]
-}
+func getSeparator(low, high []byte) []byte { return high[:countCommonBytes(low, high)+1] }

@@ -3,60 +3,12 @@ package keyindex
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"levee.example/levee/internal/storage/index"
 	"levee.example/levee/internal/storage/mvcc/keyspace"
 )
-
-// sortEntry has a few bytes of a record's key, so that most comparisons touch no record.
-type sortEntry struct {
-	digits uint64
-	record recordOffset
-}
-
-// getSortedKeys returns the newest record of each key of a sealed table, in key order.
-func (t *recentTable) getSortedKeys() []sortEntry {
-	entries := make([]sortEntry, 0, t.keyCount.Load())
-	for slotIndex := range t.slots {
-		if record := recordOffset(t.slots[slotIndex].Load()); record != noRecord {
-			entries = append(entries, sortEntry{record: record})
-		}
-	}
-	t.sortEntries(entries, 0)
-	return entries
-}
-
-// sortEntries sorts keys that are equal before offset.
-func (t *recentTable) sortEntries(entries []sortEntry, offset int) {
-	// The last byte of digits is the number of key bytes before it, so a key precedes its extensions.
-	const digitBytes = 7
-	for len(entries) > 1 {
-		for entryIndex := range entries {
-			var digits [8]byte
-			digits[digitBytes] = byte(copy(digits[:digitBytes], t.getKey(entries[entryIndex].record)[offset:]))
-			entries[entryIndex].digits = binary.BigEndian.Uint64(digits[:])
-		}
-		slices.SortFunc(entries, func(a, b sortEntry) int { return cmp.Compare(a.digits, b.digits) })
-		// The largest group continues in this loop, which limits the depth of the recursion.
-		var largest []sortEntry
-		for offset += digitBytes; len(entries) > 0; {
-			count := 1
-			for count < len(entries) && entries[count].digits == entries[0].digits {
-				count++
-			}
-			group := entries[:count]
-			if entries = entries[count:]; len(group) > len(largest) {
-				group, largest = largest, group
-			}
-			t.sortEntries(group, offset)
-		}
-		entries = largest
-	}
-}
 
 // writeTable commits the changes of a sealed table. A crash in between is safe, because applyChanges skips what the rows have.
 func (x *Index) writeTable(ctx context.Context, table *recentTable) (err error) {
@@ -89,12 +41,13 @@ type tableWriter struct {
 // fillBatch reports whether the table has ended.
 func (w *tableWriter) fillBatch(u *updater) bool {
 	for len(w.remaining) > 0 && u.err == nil {
+		key := w.table.getKey(w.remaining[0].record)
 		if len(w.chain) == 0 {
-			for record := w.remaining[0].record; record != noRecord; record = w.table.getPrevious(record) {
+			for _, record := w.table.findSlot(key, hashKey(key)); record != noRecord; record = w.table.getPrevious(record) {
 				w.chain = append(w.chain, record)
 			}
 		}
-		if w.applyChanges(u, w.table.getKey(w.remaining[0].record)); len(w.chain) == 0 {
+		if w.applyChanges(u, key); len(w.chain) == 0 {
 			w.remaining = w.remaining[1:]
 		}
 		if u.batch.Len() >= u.index.options.BatchBytes {
