@@ -175,11 +175,11 @@ func TestWalksOverRecentDeletionsCauseACheckpoint(t *testing.T) {
 	f := mvcctest.New(t, mvcctest.Options{Store: mvcc.Options{CopyDelay: time.Hour}})
 	f.UpgradeFormat()
 	operations := []mvcctest.Operation{mvcctest.NewPut([]byte("first"), nil)}
-	for number := range 100 {
+	for number := range 300 {
 		key := fmt.Append(nil, "key", number)
 		operations = append(operations, mvcctest.NewPut(key, nil), mvcctest.NewDelete(key))
 	}
 	f.Apply(operations...)
-	require.Equal(t, 101, mvcc.CountExaminedKeys(t, f.Store, mvcc.KeyRange{}))
+	require.Equal(t, 301, mvcc.CountExaminedKeys(t, f.Store, mvcc.KeyRange{}))
 	require.Eventually(t, func() bool { return mvcc.CountExaminedKeys(t, f.Store, mvcc.KeyRange{}) == 1 }, time.Minute, time.Millisecond)
 }

@@ -33,8 +33,10 @@ const (
 	// A new table has tableGrowthFactor times the size that its predecessor has used, so an idle store needs little memory.
 	tableGrowthFactor = 4
 	minTableBytes     = 64 << 10
-	// A checkpoint costs as much for each key as skippedKeysPerCheckpointedKey deleted keys cost a walk.
-	skippedKeysPerCheckpointedKey = 16
+	// A checkpoint costs as much for each key as listStepsPerKey steps in its keyList cost the reads, and at least as much as minListStepCount.
+	listStepsPerKey, minListStepCount = 8, 64 << 10
+	// A table ends after maxDeletionCount deletions, because walks examine their keys until its checkpoint.
+	maxDeletionCount = 32 << 10
 )
 
 // Version is the state of a key at a read point.
@@ -158,7 +160,9 @@ func (x *Index) addChanges(data []byte) []byte {
 			x.openTable = newRecentTable(min(max(x.nextTableBytes, minTableBytes), x.options.TableBytes), x.options.DecodeAttributes, key, next)
 			x.tables.Store(&tableSet{checkpointed: set.checkpointed, tables: append(set.tables[:len(set.tables):len(set.tables)], x.openTable)})
 		}
-		data = remaining
+		if data = remaining; x.openTable.deletionCount == maxDeletionCount {
+			x.sealTableLocked()
+		}
 	}
 	return nil
 }
@@ -179,9 +183,11 @@ func (x *Index) sealTable(table *recentTable) {
 	}
 }
 
-// recordSkippedKeys requests a checkpoint once the deletions in table have cost the walks as much.
-func (x *Index) recordSkippedKeys(table *recentTable, keyCount int) {
-	if table.skippedKeyCount.Add(int64(keyCount)) > skippedKeysPerCheckpointedKey*max(table.keyCount.Load(), maxBucketKeyCount) && !table.isCheckpointDue.Swap(true) {
+// recordListSteps requests a checkpoint once the cursor's table has cost the reads as much. A checkpoint makes its created keys
+// cheaper to walk and to count, and removes its deleted ones.
+func (x *Index) recordListSteps(cursor *listCursor) {
+	table := cursor.list.table
+	if cursor.stepCount > 0 && table.listStepCount.Add(int64(cursor.stepCount)) > max(listStepsPerKey*table.keyCount.Load(), minListStepCount) && !table.isCheckpointDue.Swap(true) {
 		x.options.OnCheckpointDue()
 	}
 }

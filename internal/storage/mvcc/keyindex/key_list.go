@@ -78,7 +78,8 @@ type listCursor struct {
 	keyRange keyspace.KeyRange
 	node     listNode
 	// linkWord leads to the next node.
-	linkWord int
+	linkWord  int
+	stepCount int
 	// key is nil at the end.
 	key []byte
 }
@@ -107,6 +108,9 @@ func (c *listCursor) moveTo(node listNode) {
 	}
 }
 
-func (c *listCursor) advance() { c.moveTo(c.list.getLink(c.node, c.linkWord)) }
+func (c *listCursor) advance() {
+	c.stepCount++
+	c.moveTo(c.list.getLink(c.node, c.linkWord))
+}
 
 func (c *listCursor) isAtKey(key []byte) bool { return c.key != nil && bytes.Equal(c.key, key) }

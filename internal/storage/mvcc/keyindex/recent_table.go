@@ -53,16 +53,17 @@ type recentTable struct {
 	keyCount atomic.Int64
 	// filter is a Bloom filter with two bits in one word for each key. Unlike slots, it stays in the CPU's cache during a walk.
 	filter []atomic.Uint32
-	// The first chunkCount chunks are immutable. openChunk and changeCount belong to the writer.
+	// The first chunkCount chunks are immutable. openChunk and the two counts belong to the writer.
 	chunks           []changeChunk
 	chunkCount       atomic.Int64
 	openChunk        Bounds
 	changeCount      int
+	deletionCount    int
 	decodeAttributes func(Version) Attributes
 	// listedKeys has the keys with a Creation or a Deletion. A walk finds every other key in the rows or in an older table.
 	listedKeys keyList
 
-	skippedKeyCount atomic.Int64
+	listStepCount   atomic.Int64
 	isCheckpointDue atomic.Bool
 }
 
@@ -179,6 +180,8 @@ func (t *recentTable) addChange(key []byte, added change) bool {
 	}
 	if added.IsLive() {
 		t.openChunk.addAttributes(t.decodeAttributes(added.Version))
+	} else {
+		t.deletionCount++
 	}
 	if t.changeCount++; t.changeCount%changesPerChunk == 0 {
 		t.chunks[t.chunkCount.Load()], t.openChunk = changeChunk{t.openChunk, recordOffset(endOffset)}, emptyBounds

@@ -50,7 +50,9 @@ func (x *Index) ReadSummaries(query SummaryQuery) (summaries []Summary, err erro
 		if table.first.Compare(query.At) > 0 {
 			break
 		}
-		if table.addCountChanges(summaries, query.At); query.IsCandidate != nil {
+		cursor := table.listedKeys.newCursor(getSummarizedRange(summaries), Ascending)
+		table.addCountChanges(summaries, &cursor, query.At)
+		if x.recordListSteps(&cursor); query.IsCandidate != nil {
 			table.addBounds(summaries, &query)
 		}
 	}
@@ -92,8 +94,8 @@ func getSummarizedRange(summaries []Summary) keyspace.KeyRange {
 	return keyspace.KeyRange{Start: summaries[0].Range.Start, End: summaries[len(summaries)-1].Range.End}
 }
 
-func (t *recentTable) addCountChanges(summaries []Summary, at keyspace.Sequence) {
-	for cursor := t.listedKeys.newCursor(getSummarizedRange(summaries), Ascending); cursor.key != nil; cursor.advance() {
+func (t *recentTable) addCountChanges(summaries []Summary, cursor *listCursor, at keyspace.Sequence) {
+	for ; cursor.key != nil; cursor.advance() {
 		for !keyspace.IsBeforeEnd(cursor.key, summaries[0].Range.End) {
 			summaries = summaries[1:]
 		}

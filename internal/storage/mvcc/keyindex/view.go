@@ -35,20 +35,20 @@ func (v *view) close(err *error) {
 	closeIterator(v.rows, err)
 }
 
-// findRecentVersion returns the last change of key at or before a read point, and its table, or nil.
-func (s *tableSet) findRecentVersion(key []byte, at keyspace.Sequence) (Version, *recentTable) {
+// findRecentVersion returns the last change of key at or before a read point.
+func (s *tableSet) findRecentVersion(key []byte, at keyspace.Sequence) (_ Version, isFound bool) {
 	if len(s.tables) == 0 || at.Compare(s.tables[0].first) < 0 {
-		return Version{}, nil
+		return Version{}, false
 	}
 	hash := hashKey(key)
 	for tableIndex := len(s.tables) - 1; tableIndex >= 0; tableIndex-- {
 		if table := s.tables[tableIndex]; table.first.Compare(at) <= 0 {
 			if version, isFound := table.findVersion(key, hash, at); isFound {
-				return version, table
+				return version, true
 			}
 		}
 	}
-	return Version{}, nil
+	return Version{}, false
 }
 
 // findEndedVersion looks in the first row of key with tag that ends after a read point. The rows of a key cover disjoint intervals.
@@ -132,7 +132,7 @@ func (f *Finder) stepToRow(rowKey []byte) bool {
 }
 
 func (f *Finder) findVersion(key []byte, at keyspace.Sequence, seekRow func(rowKey []byte) bool) (Version, error) {
-	if version, table := f.findRecentVersion(key, at); table != nil {
+	if version, isFound := f.findRecentVersion(key, at); isFound {
 		return version, nil
 	}
 	var current versionRow

@@ -40,9 +40,6 @@ type walker struct {
 	currentKey []byte
 	deleted    deletedCursor
 	listed     []listCursor
-	// skippedKeyCount counts the keys that lastSkippingTable, or an older one, has deleted.
-	skippedKeyCount   int
-	lastSkippingTable *recentTable
 }
 
 // WalkVersions returns the first key that it has not examined if the budget has ended the step, and otherwise nil.
@@ -72,8 +69,8 @@ func (x *Index) WalkVersions(walk Walk) (nextKey []byte, err error) {
 	}
 	nextKey, err = w.walkKeys()
 	x.options.OnWalkEnd(w.rows, bounds.LowerBound, bounds.UpperBound)
-	if w.lastSkippingTable != nil {
-		x.recordSkippedKeys(w.lastSkippingTable, w.skippedKeyCount)
+	for cursorIndex := range w.listed {
+		x.recordListSteps(&w.listed[cursorIndex])
 	}
 	return nextKey, err
 }
@@ -160,12 +157,7 @@ func (w *walker) visitKey(key []byte, current versionRow, hasDeletedRow bool) (s
 }
 
 func (w *walker) findVersion(key []byte, at keyspace.Sequence, current versionRow, hasDeletedRow bool) (Version, error) {
-	if version, table := w.findRecentVersion(key, at); table != nil {
-		if !version.IsLive() {
-			if w.skippedKeyCount++; w.lastSkippingTable == nil || w.lastSkippingTable.first.Compare(table.first) < 0 {
-				w.lastSkippingTable = table
-			}
-		}
+	if version, isFound := w.findRecentVersion(key, at); isFound {
 		return version, nil
 	}
 	if hasDeletedRow && at.Compare(w.deleted.end) < 0 {
