@@ -127,6 +127,7 @@ func (r *reader) prepareChangeTable(w *walk, keyCount int64) error {
 	if keyCount <= maxUncachedKeyCount || changes.findTableForWalk(w) != nil {
 		return nil
 	}
+	r.ticket.Release()
 	err := changes.updateSlot.runBuild(r, func() error { return r.cacheChangeTable(w, keyCount) })
 	if errors.Is(err, mvcc.ErrCompacted) || errors.Is(err, errBuildPreempted) {
 		// The compacted revision may be the table's, and not that of w.

@@ -183,6 +183,7 @@ func (r *reader) countKeys(keyRange mvcc.KeyRange, point mvcc.Sequence) (int64, 
 			}
 			continue
 		}
+		r.ticket.Release()
 		endBuild, inProgress := r.scanner.counts.beginBuild(keyRange.End, fairqueue.GetTenant(r.ctx).Priority)
 		if endBuild != nil {
 			err := r.scanner.counts.buildSlots.runBuild(r, func() (err error) {

@@ -12,7 +12,7 @@ import (
 // The work of a step is measured in rows: one is the cost of visiting a short key of the index.
 const (
 	// shortReadRowCount is the work after which a response continues as bulk work.
-	shortReadRowCount = 4096
+	shortReadRowCount = admission.ShortReadRowCount
 	// stepRowCount is the work of one bulk step.
 	stepRowCount = 16384
 	// seekRowCount is the cost of positioning an iterator.
@@ -34,8 +34,11 @@ type reader struct {
 	// listedRevision is zero for a pinned response. isRunning reports membership in activeLists.running.
 	listedRevision mvcc.Revision
 	isRunning      bool
-	// hasRange is true once the response has a query of more than one key.
-	hasRange bool
+	// hasRange is true once the response has a query of more than one key. isCached predicts that none needs the disk.
+	hasRange, isCached bool
+	// ticket admits the steps of a read that may be refused. totalRowCount is their work.
+	ticket        admission.ReadTicket
+	totalRowCount int
 	// rowCount is the work so far, including keys that were not live. The current step ends at rowLimit.
 	rowCount, rowLimit int
 	state              stateAccount
@@ -66,14 +69,22 @@ func (r *reader) runStep(step func(*versionBatch) (bool, error)) (isDone bool, e
 		r.batch = nil
 		return err
 	}
-	if r.rowCount < shortReadRowCount {
-		r.rowLimit = shortReadRowCount
-		err = r.scanner.scheduler.RunStep(r.ctx, admission.GetShortReadClass(r.hasRange), r.client, runWithBatch)
-	} else if err = r.ctx.Err(); err == nil {
+	class, startRowCount := admission.GetShortReadClass(r.hasRange), r.rowCount
+	switch r.rowLimit = shortReadRowCount; {
+	case r.rowCount >= shortReadRowCount:
+		if err := r.ctx.Err(); err != nil {
+			return false, err
+		}
 		r.reportProgress()
-		r.rowLimit = r.rowCount + stepRowCount
-		err = r.scanner.scheduler.RunStep(r.ctx, admission.List, r.client, runWithBatch)
+		class, r.rowLimit = admission.List, r.rowCount+stepRowCount
+	case r.isCached && !r.hasRange:
+		class = admission.CachedRead
 	}
+	if err := r.ticket.WaitForStep(class, r.totalRowCount); err != nil {
+		return false, err
+	}
+	err = r.scanner.scheduler.RunStep(r.ctx, class, r.client, runWithBatch)
+	r.totalRowCount += r.rowCount - startRowCount
 	return isDone, err
 }
 

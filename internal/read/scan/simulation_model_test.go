@@ -63,6 +63,8 @@ func (r *resource) isSaturated() bool {
 // A simulatedMember is the Store and the Scheduler of one Scanner. Its keys are the integers below
 // keyCount, which never change, and its revision counts milliseconds.
 type simulatedMember struct {
+	// Scheduler provides only the tickets and the classes of reads.
+	Scheduler
 	Store
 	// workers has an element for each running bulk step.
 	workers                chan struct{}

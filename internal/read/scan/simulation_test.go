@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -79,7 +80,8 @@ func newSimulation(t *testing.T, storm simulatedStorm) *simulation {
 	}
 	for range memberCount {
 		member := &simulatedMember{
-			workers: make(chan struct{}, 8), keyCount: simulatedPrefixCount * s.prefixKeyCount, startTime: time.Now(),
+			Scheduler: admission.NewScheduler(8),
+			workers:   make(chan struct{}, 8), keyCount: simulatedPrefixCount * s.prefixKeyCount, startTime: time.Now(),
 			cpu: &resource{unitCount: cmp.Or(storm.coreCount, 2)}, disk: &resource{unitCount: 1}, diskNanosecondsPerByte: 1e9 / cmp.Or(storm.diskBytesPerSecond, 2e9),
 		}
 		var dependencies simulatedDependencies = member

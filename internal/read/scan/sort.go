@@ -83,6 +83,7 @@ func (r *Response) reserveSortMemory(sizeBytes int64) (*budget.Reservation, erro
 			return reservation, nil
 		}
 	}
+	r.ticket.Release()
 	r.releaseSlot()
 	if sizeBytes > pool.GetFloorBytes() || pool.GetHeldBytes(r.client) > 0 {
 		// Neither shared memory nor the client's own sorts need ever be released.

@@ -17,6 +17,9 @@ var ErrDeadlineUnreachable = fmt.Errorf("%w: the calls that are queued before th
 // defaultCallTimeout stands for the deadline of a call without one. It is the default request timeout.
 const defaultCallTimeout = 7 * time.Second
 
+// maxRefusedClientCount limits Gate.refusedClients to about 64 KiB.
+const maxRefusedClientCount = 1024
+
 // Call is one call's passage through a Gate. It is used once.
 type Call struct {
 	Tenant fairqueue.Tenant
@@ -46,6 +49,9 @@ func NewCall(ctx context.Context, client budget.ClientID, cost int64) *Call {
 	return &Call{Tenant: fairqueue.GetTenant(ctx), Client: client, Cost: cost, Deadline: deadline}
 }
 
+// wasQueued may be called once c has started.
+func (c *Call) wasQueued() bool { return c.entry != nil }
+
 // GetTimeout returns the time until the deadline of ctx, or how long a call without one may wait.
 func GetTimeout(ctx context.Context) time.Duration {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -70,7 +76,7 @@ type GateOptions struct {
 // Only Wait blocks. A Gate is safe for concurrent use. See journal/admission-by-time.md.
 type Gate struct {
 	options GateOptions
-	// isRefusing is true from a refusal until the queue is empty.
+	// isRefusing is true from a refusal until the backlog ends.
 	isRefusing atomic.Bool
 
 	// mutex protects the fields below. It is released with unlockAndNotify if calls may have been decided.
@@ -79,8 +85,9 @@ type Gate struct {
 	waiters                     *fairqueue.Queue[*Call]
 	waitingClients              map[budget.ClientID]waitingClient
 	meter                       serviceMeter
-	// missedTimeout is the longest timeout of a call that was refused since the queue was last empty.
+	// The next two fields describe the refusals of the current backlog: their longest timeout, and their clients.
 	missedTimeout             time.Duration
+	refusedClients            map[budget.ClientID]fairqueue.Tenant
 	firstDecided, lastDecided *Call
 	refusalCount              uint64
 }
@@ -95,7 +102,7 @@ func NewGate(options GateOptions) *Gate {
 	return &Gate{options: options, window: options.Window, waiters: fairqueue.NewQueue[*Call](), waitingClients: map[budget.ClientID]waitingClient{}}
 }
 
-// CheckBacklog refuses a call that has not been decoded yet, if the waiting calls of its own client show that Submit would.
+// CheckBacklog refuses a call that has yet to reach the gate, if its client has waiting or refused calls, and Submit would refuse the cheapest one.
 // timeout is zero for a call without a deadline. While the gate refuses nothing, it takes no lock.
 func (g *Gate) CheckBacklog(client budget.ClientID, timeout time.Duration) error {
 	if !g.isRefusing.Load() {
@@ -106,8 +113,12 @@ func (g *Gate) CheckBacklog(client budget.ClientID, timeout time.Duration) error
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if waiting, isWaiting := g.waitingClients[client]; isWaiting && !g.canMeetTimeoutLocked(waiting.tenant, client, 1, timeout) {
-		return g.recordRefusalLocked(timeout)
+	tenant, isKnown := g.refusedClients[client]
+	if waiting, isWaiting := g.waitingClients[client]; isWaiting {
+		tenant, isKnown = waiting.tenant, true
+	}
+	if isKnown && !g.canMeetTimeoutLocked(tenant, client, 1, timeout) {
+		return g.recordRefusalLocked(tenant, client, timeout)
 	}
 	return nil
 }
@@ -121,16 +132,15 @@ func (g *Gate) Submit(call *Call) (isQueued bool, err error) {
 }
 
 func (g *Gate) submitLocked(call *Call, now time.Time) (isQueued bool, err error) {
-	if g.hasFreeWindowLocked() {
-		g.startLocked(call, now)
-		return false, nil
-	}
 	if call.Deadline.IsZero() {
 		call.Deadline = now.Add(defaultCallTimeout)
 	}
-	call.timeout = call.Deadline.Sub(now)
+	if call.timeout = call.Deadline.Sub(now); g.hasFreeWindowLocked() {
+		g.startLocked(call, now)
+		return false, nil
+	}
 	if g.waiters.GetLength() > 0 && !g.canMeetTimeoutLocked(call.Tenant, call.Client, call.Cost, call.timeout) {
-		return false, g.recordRefusalLocked(call.timeout)
+		return false, g.recordRefusalLocked(call.Tenant, call.Client, call.timeout)
 	}
 	call.entry = g.waiters.PushRequest(call.Tenant, fairqueue.Request{Client: call.Client, Cost: call.Cost}, call)
 	g.waitingClients[call.Client] = waitingClient{tenant: call.Tenant, callCount: g.waitingClients[call.Client].callCount + 1}
@@ -197,6 +207,9 @@ func (g *Gate) Finish(call *Call, outcome Outcome) {
 		g.startLocked(next, now)
 		g.decideLocked(next, nil)
 	}
+	if g.waiters.GetLength() == 0 && g.heldCost <= g.window/2 && g.hasFreeWindowLocked() {
+		g.endBacklogLocked()
+	}
 }
 
 func (g *Gate) hasFreeWindowLocked() bool {
@@ -239,11 +252,15 @@ func (g *Gate) expireCall(call *Call) {
 
 func (g *Gate) refuseWaiterLocked(call *Call) {
 	if g.waiters.CancelEntry(call.entry) {
-		g.decideLocked(call, g.recordRefusalLocked(call.timeout))
+		g.decideLocked(call, g.recordRefusalLocked(call.Tenant, call.Client, call.timeout))
 	}
 }
 
-func (g *Gate) recordRefusalLocked(timeout time.Duration) error {
+func (g *Gate) recordRefusalLocked(tenant fairqueue.Tenant, client budget.ClientID, timeout time.Duration) error {
+	if g.refusedClients == nil || len(g.refusedClients) == maxRefusedClientCount {
+		g.refusedClients = map[budget.ClientID]fairqueue.Tenant{}
+	}
+	g.refusedClients[client] = tenant
 	g.refusalCount++
 	g.missedTimeout = max(g.missedTimeout, timeout)
 	g.isRefusing.Store(true)
@@ -269,10 +286,13 @@ func (g *Gate) forgetWaiterLocked(call *Call) {
 		waiting.callCount--
 		g.waitingClients[call.Client] = waiting
 	}
-	if g.waiters.GetLength() == 0 {
-		g.missedTimeout = 0
+}
+
+// endBacklogLocked requires that no call waits, and that half of the window is free.
+func (g *Gate) endBacklogLocked() {
+	if g.meter.forgetRate(); g.isRefusing.Load() {
+		g.missedTimeout, g.refusedClients = 0, nil
 		g.isRefusing.Store(false)
-		g.meter.forgetRate()
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"levee.example/levee/internal/resource/fairqueue"
 )
 
 // RegisterMetrics exports the state of each resource's controller, and the queue of each class.
@@ -27,6 +29,9 @@ func (s *Scheduler) RegisterMetrics(registerer prometheus.Registerer) {
 			addGauge("waiters", "Requests that wait for a worker or for tokens.", prometheus.Labels{"class": class.String(), "kind": kind},
 				func() float64 { return float64(waiting.requests.GetLength()) })
 		}
+	}
+	for level, gate := range s.readGates[fairqueue.Normal] {
+		gate.RegisterMetrics(registerer, readLevel(level).String())
 	}
 	addGauge("maintenance_backlog", "Backlog of the store's background work. From 1 on, that work no longer yields.", nil, func() float64 { return s.maintenanceBacklog })
 }

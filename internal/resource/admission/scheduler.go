@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/resource/fairqueue"
 )
@@ -23,7 +25,12 @@ type Scheduler struct {
 	workerCount int
 	// A ShortRangeRead holds one of rangeReadWorkers while it waits for, and holds, one of pointReadWorkers.
 	pointReadWorkers, rangeReadWorkers *fairqueue.Semaphore
-	linkProbeRequests                  chan struct{}
+	cachedReadWorkers                  *fairqueue.Semaphore
+	readGates                          readGates
+	// unwrittenReads limits the tickets of ReadTicket.ReleaseAfterWrite.
+	unwrittenReads    *semaphore.Weighted
+	recentKeys        recentKeys
+	linkProbeRequests chan struct{}
 	// getSocketWriters is lazy, because the number of threads is set after the member has started.
 	getSocketWriters             func() *fairqueue.Semaphore
 	writeLatencies, socketDelays latencySum
@@ -51,9 +58,13 @@ func NewScheduler(workerCount int) *Scheduler { return newScheduler(workerCount,
 
 func newScheduler(workerCount int, machine machine) *Scheduler {
 	pointReadWorkerCount := int64(budget.GetPointReadWorkerCount(workerCount))
+	rangeReadWorkerCount := pointReadWorkerCount * 2 / 3
 	s := &Scheduler{
 		machine: machine, workerCount: workerCount,
-		pointReadWorkers: fairqueue.NewSemaphore(pointReadWorkerCount), rangeReadWorkers: fairqueue.NewSemaphore(pointReadWorkerCount * 2 / 3),
+		pointReadWorkers: fairqueue.NewSemaphore(pointReadWorkerCount), rangeReadWorkers: fairqueue.NewSemaphore(rangeReadWorkerCount),
+		cachedReadWorkers: fairqueue.NewSemaphore(int64(workerCount)), recentKeys: newRecentKeys(workerCount),
+		unwrittenReads:    semaphore.NewWeighted(rangeReadWorkerCount * 7 / 8),
+		readGates:         newReadGates(int64(workerCount), pointReadWorkerCount, rangeReadWorkerCount),
 		linkProbeRequests: make(chan struct{}), cpuTarget: targetController{target: minCPUDelayTarget},
 	}
 	s.getSocketWriters = sync.OnceValue(s.newSocketWriters)
@@ -80,10 +91,12 @@ func (s *Scheduler) GetWorkerCount() int { return s.workerCount }
 // RunStep calls step on the caller's goroutine, as a worker of the class, and charges the CPU time and
 // the disk bytes of that goroutine. A step is short, does not call the Scheduler, and never waits for a client.
 func (s *Scheduler) RunStep(ctx context.Context, class Class, client budget.ClientID, step func() error) (err error) {
-	if class == PointRead {
+	switch class {
+	case CachedRead:
+		return runOnWorker(ctx, s.cachedReadWorkers, client, step)
+	case PointRead:
 		return runOnWorker(ctx, s.pointReadWorkers, client, step)
-	}
-	if class == ShortRangeRead {
+	case ShortRangeRead:
 		return runOnWorker(ctx, s.rangeReadWorkers, client, func() error { return runOnWorker(ctx, s.pointReadWorkers, client, step) })
 	}
 	running := s.stepFlows[class]

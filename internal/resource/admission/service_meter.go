@@ -30,7 +30,12 @@ type Round struct {
 	// FinishedCost includes LateCost.
 	FinishedCost, LateCost int64
 	MeanLatency            time.Duration
+	// MeanTimeoutUse is the mean of each call's latency, from its start, divided by its timeout.
+	MeanTimeoutUse float64
 }
+
+// IsMostlyLate reports whether the callers' timeouts are shorter than the latency of a full window.
+func (r Round) IsMostlyLate() bool { return 2*r.LateCost > r.FinishedCost }
 
 const (
 	// A rate is known after minRateDuration and minRateRoundCount. Older rounds lose half of their weight in each rateHalfLife.
@@ -44,10 +49,11 @@ type serviceMeter struct {
 	// latency follows the mean of each round. It at most doubles, because one stall says little about the next calls.
 	latency time.Duration
 
-	round          Round
-	roundStartTime time.Time
-	callCount      int64
-	totalLatency   time.Duration
+	round           Round
+	roundStartTime  time.Time
+	callCount       int64
+	totalLatency    time.Duration
+	totalTimeoutUse float64
 	// isBacklogged means that calls have waited since the start of the round.
 	isBacklogged bool
 
@@ -67,14 +73,16 @@ func (m *serviceMeter) recordEnd(call *Call, outcome Outcome, now time.Time) (_ 
 		return Round{}, false
 	}
 	m.callCount++
-	m.totalLatency += now.Sub(call.startTime)
+	latency := now.Sub(call.startTime)
+	m.totalLatency += latency
+	m.totalTimeoutUse += float64(latency) / float64(max(call.timeout, latency, 1))
 	if m.round.FinishedCost += call.Cost; outcome == Late {
 		m.round.LateCost += call.Cost
 	}
 	if call.startTime.Before(m.roundStartTime) {
 		return Round{}, false
 	}
-	m.round.MeanLatency = m.totalLatency / time.Duration(m.callCount)
+	m.round.MeanLatency, m.round.MeanTimeoutUse = m.totalLatency/time.Duration(m.callCount), m.totalTimeoutUse/float64(m.callCount)
 	return m.round, true
 }
 
@@ -91,7 +99,8 @@ func (m *serviceMeter) startRound(now time.Time, heldCost int64, isBacklogged, i
 		m.backlogDuration += now.Sub(m.roundStartTime)
 		m.backlogRoundCount++
 	}
-	m.round, m.roundStartTime, m.callCount, m.totalLatency, m.isBacklogged = Round{PeakCost: heldCost}, now, 0, 0, isBacklogged
+	m.round, m.roundStartTime, m.isBacklogged = Round{PeakCost: heldCost}, now, isBacklogged
+	m.callCount, m.totalLatency, m.totalTimeoutUse = 0, 0, 0
 }
 
 // forgetRate ends a backlog. The next one can have other calls, or another cause.

@@ -29,6 +29,8 @@ const (
 	PointRead
 	// ShortRangeRead is a PointRead of a key range, which can take a thousand times longer. It leaves a third of the workers to single keys.
 	ShortRangeRead
+	// CachedRead is a PointRead that is not expected to need the disk. It has workers of its own.
+	CachedRead
 	classCount = PointRead
 )
 

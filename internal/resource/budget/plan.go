@@ -31,8 +31,8 @@ const (
 	indexPercent     = 18
 	// idleProcessBytes is the memory of a process without data or clients.
 	idleProcessBytes = 8 << 20
-	// readClassCount classes of bulk work read for clients: long lists, short lists and watch catch-up.
-	readClassCount = 3
+	// readClassCount classes with WorkerCount workers read for clients: long lists, short lists, watch catch-up and cached keys.
+	readClassCount = 4
 	// largePieceDivisor is the inverse of the fraction of the budget in Plan.ListSend up to which pieces may be large.
 	largePieceDivisor = 24
 )

@@ -10,6 +10,7 @@ import (
 
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/replication/consensus"
+	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/tenant"
@@ -55,14 +56,23 @@ func isRefusal(err error) bool {
 	return errors.Is(err, budget.ErrExhausted) || errors.Is(err, consensus.ErrOverloaded) || errors.Is(err, tenant.ErrRateExceeded)
 }
 
+// newOverloadError has a message of its own, because clientv3 retries Unavailable only if the message is not one of etcd's.
+func newOverloadError(cause error) error {
+	return status.Errorf(codes.Unavailable, "levee: overloaded, retry later: %v", cause)
+}
+
+var errReadDeadlineUnreachable = newOverloadError(admission.ErrDeadlineUnreachable)
+
 // convertError returns the gRPC status for an error of a method of the given class.
 func convertError(err error, class methodClass) error {
 	if isRefusal(err) {
 		if class == writeClass {
 			return rpctypes.ErrGRPCRequestTooManyRequests
 		}
-		// clientv3 retries Unavailable only if the message is not one of etcd's.
-		return status.Errorf(codes.Unavailable, "levee: overloaded, retry later: %v", err)
+		if errors.Is(err, admission.ErrDeadlineUnreachable) {
+			return errReadDeadlineUnreachable
+		}
+		return newOverloadError(err)
 	}
 	if errors.Is(err, lease.ErrTooManyLeases) || errors.Is(err, apply.ErrTooManyAlarms) || errors.Is(err, mvcc.ErrDeletionTooLarge) || errors.Is(err, tenant.ErrLimitExceeded) {
 		return status.Errorf(codes.ResourceExhausted, "levee: %v", err)

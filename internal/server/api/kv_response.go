@@ -1,6 +1,7 @@
 package api
 
 import (
+	"iter"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -37,6 +38,16 @@ func hasOnlyPointReads(branch []*pb.RequestOp) bool {
 	return len(branch) > 0 && len(branch) <= scan.MaxPointReadCount && !slices.ContainsFunc(branch, func(operation *pb.RequestOp) bool {
 		return operation.GetRequestRange() == nil || len(operation.GetRequestRange().RangeEnd) > 0
 	})
+}
+
+func getRangeKeys(branch []*pb.RequestOp) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, operation := range branch {
+			if !yield(operation.GetRequestRange().GetKey()) {
+				return
+			}
+		}
+	}
 }
 
 // appendTxnResult appends the fields of a TxnResponse, except the header.

@@ -96,6 +96,8 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 		err := s.divertInvalidToken(stream, s.redirectUnconfirmedCall(fullName, stream, serveCall(stream)))
 		if err == nil && fullName == pb.KV_Range_FullMethodName {
 			s.recordAnsweredRange(stream)
+		} else if fullName == pb.KV_Range_FullMethodName {
+			s.paceRangeRefusal(stream, err)
 		}
 		if isAuthenticationOfClientV3(fullName, stream) {
 			return s.redirectAuthentication(stream, err)

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"net/http"
+	"time"
 
 	"levee.example/levee/internal/base/socketio"
 	"levee.example/levee/internal/resource/budget"
@@ -16,6 +17,9 @@ func (c *connection) getCertificateName() string {
 
 // GetCertificateName returns the common name of the client's verified certificate, or "".
 func (s *Stream) GetCertificateName() string { return s.connection.getCertificateName() }
+
+// GetTimeout returns the time that remained until the deadline when the client sent the call, or 0 if it has none.
+func (s *Stream) GetTimeout() time.Duration { return s.transport.GetTimeout() }
 
 // getHTTPConnection takes a request that an Endpoint's HTTPHandler has received.
 func getHTTPConnection(request *http.Request) *connection {

@@ -17,6 +17,9 @@ type UnboundedRead struct {
 // IsRange reports whether the read can have more than one key.
 func (r UnboundedRead) IsRange() bool { return !r.keyRange.IsSingleKey() }
 
+// IsRangeOfValues reports whether the read keeps a batch of versions while it reads their values.
+func (r UnboundedRead) IsRangeOfValues() bool { return r.readsValues && r.IsRange() }
+
 // EstimateCostBytes returns the cost of reads, up to MaxEstimatedCostBytes, at the current revision
 // of store. It reads at most that much of the index, and no value. Deleted keys count until they are
 // compacted, so the result differs between members and must not affect apply.

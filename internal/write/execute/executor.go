@@ -18,7 +18,6 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
-	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/write/apply"
 )
@@ -71,7 +70,6 @@ type Executor struct {
 	getSmallestBudgetBytes func() int64
 	maxKeyBytes            int
 	scheduler              *admission.Scheduler
-	largeCompareSlots      fairqueue.PrioritySemaphores
 	// writeGate holds the cost of the unapplied Txns, and largeTxnGate the one whose cost is unknown.
 	writeGate, largeTxnGate *admission.Gate
 	backlog                 *BacklogMonitor
@@ -95,7 +93,6 @@ func NewExecutor(options Options) *Executor {
 		getSmallestBudgetBytes: options.GetSmallestBudgetBytes,
 		maxKeyBytes:            cmp.Or(options.MaxKeyBytes, DefaultMaxKeyBytes),
 		scheduler:              cmp.Or(options.Scheduler, admission.NewScheduler(1)),
-		largeCompareSlots:      fairqueue.NewPrioritySemaphores(largeCompareSlotCount, fairqueue.NewSemaphore),
 		writeGate:              writeGate,
 		largeTxnGate:           largeTxnGate,
 		backlog:                options.Backlog,
@@ -118,7 +115,7 @@ func (e *Executor) ExecuteTxn(ctx context.Context, client budget.ClientID, reque
 			return nil, err
 		}
 	case !summary.HasDelete:
-		return e.executeReadOnlyTxn(ctx, client, command, apply.IsSerializable(request))
+		return e.executeReadOnlyTxn(ctx, client, command, summary.UnboundedReads, apply.IsSerializable(request))
 	}
 	result, err := e.proposeTxn(ctx, client, command, &summary)
 	if err == nil && summary.HasDelete {

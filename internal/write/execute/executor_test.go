@@ -2,6 +2,7 @@ package execute_test
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/apply/applytest"
@@ -29,33 +31,44 @@ func TestReadOnlyTxnBypassesLog(t *testing.T) {
 	require.Empty(t, m.Commands)
 }
 
-func TestOnlyLargeComparesWaitForSlot(t *testing.T) {
-	m := applytest.NewMember(t)
-	m.RunTxn(applytest.NewTxn(applytest.NewPut("small", "value"), applytest.NewPut("large", strings.Repeat("v", execute.MaxSmallValueBytes+1))))
-	smallValue := &pb.Compare{Key: []byte("small"), Target: pb.Compare_VALUE, Result: pb.Compare_GREATER}
-	largeValue := &pb.Compare{Key: []byte("large"), Target: pb.Compare_VALUE, Result: pb.Compare_GREATER}
-	keyRange := &pb.Compare{Key: []byte("a"), RangeEnd: []byte("z"), Target: pb.Compare_VERSION, Result: pb.Compare_GREATER}
-	require.True(t, m.RunTxn(&pb.TxnRequest{Compare: []*pb.Compare{largeValue, keyRange, largeValue}}).Succeeded)
-
-	require.True(t, m.TryAcquireAllCompareSlots(), "a finished Txn still has a slot")
-	require.True(t, m.RunTxn(&pb.TxnRequest{Compare: []*pb.Compare{smallValue, applytest.NewModCompare("large", 2)}}).Succeeded)
-	for _, large := range []*pb.Compare{largeValue, keyRange} {
-		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-		_, err := m.ExecuteTxn(ctx, 0, &pb.TxnRequest{Compare: []*pb.Compare{large}})
-		cancel()
-		require.ErrorIs(t, err, context.DeadlineExceeded)
-	}
-}
-
-func TestLargeCompareWaitsForNoSlotOfAnotherPriority(t *testing.T) {
+func TestComparesWaitOnlyForOthersOfTheirSizeAndPriority(t *testing.T) {
 	t.Parallel()
-	m := applytest.NewMember(t)
-	require.True(t, m.TryAcquireAllCompareSlots())
-	ctx, cancel := context.WithTimeout(fairqueue.AttachTenant(t.Context(), fairqueue.Tenant{Priority: fairqueue.High}), 20*time.Second)
-	defer cancel()
-	result, err := m.ExecuteTxn(ctx, 0, &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("a"), RangeEnd: []byte("z"), Target: pb.Compare_VERSION}}})
-	require.NoError(t, err)
-	result.Release()
+	const workerCount = 2
+	m, scheduler := applytest.NewMember(t), admission.NewScheduler(workerCount)
+	putKeys(m, "large/", admission.ShortReadRowCount+1)
+	putKeys(m, "small/", 10)
+	executor := execute.NewExecutor(execute.Options{Node: m, Applier: m.Applier, Store: m.Store, Scheduler: scheduler})
+	compareRange := func(ctx context.Context, prefix string, target pb.Compare_CompareTarget) error {
+		compare := &pb.Compare{Key: []byte(prefix + "/"), RangeEnd: []byte(prefix + "0"), Target: target, Result: pb.Compare_GREATER}
+		result, err := executor.ExecuteTxn(ctx, 1, &pb.TxnRequest{Compare: []*pb.Compare{compare}})
+		if err == nil {
+			require.True(t, result.Succeeded)
+			result.Release()
+		}
+		return err
+	}
+	for target, waitAsLargeCompare := range map[pb.Compare_CompareTarget]func(*admission.ReadTicket) error{
+		pb.Compare_VERSION: func(ticket *admission.ReadTicket) error {
+			return ticket.WaitForStep(admission.List, admission.ShortReadRowCount)
+		},
+		pb.Compare_VALUE: (*admission.ReadTicket).WaitForValueCompare,
+	} {
+		require.NoError(t, compareRange(t.Context(), "large", target))
+		tickets := make([]admission.ReadTicket, workerCount)
+		for index := range tickets {
+			tickets[index] = scheduler.NewReadTicket(t.Context(), 2)
+			require.NoError(t, waitAsLargeCompare(&tickets[index]))
+		}
+		require.NoError(t, compareRange(t.Context(), "small", target))
+		require.NoError(t, compareRange(fairqueue.AttachTenant(t.Context(), fairqueue.Tenant{Priority: fairqueue.High}), "large", target))
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		err := compareRange(ctx, "large", target)
+		cancel()
+		require.True(t, errors.Is(err, admission.ErrDeadlineUnreachable) || errors.Is(err, context.DeadlineExceeded), "error %v", err)
+		for index := range tickets {
+			tickets[index].Release()
+		}
+	}
 }
 
 func TestSpaceAlarmRefusesOnlyGrowth(t *testing.T) {

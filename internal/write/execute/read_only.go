@@ -2,30 +2,34 @@ package execute
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"levee.example/levee/internal/resource/admission"
 	"levee.example/levee/internal/resource/budget"
-	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/write/apply"
 )
 
 const (
-	// largeCompareSlotCount limits the read-only Txns of one priority that compare a range or a large value at one
-	// time. Each keeps a step's versions while it waits for a worker.
-	largeCompareSlotCount = 2
 	// maxSmallValueBytes is the size up to which reading a value is a point read.
 	maxSmallValueBytes = 4 << 10
 	// compareStepKeyCount limits the keys, live or not, that one step of a worker examines.
 	compareStepKeyCount = 16 << 10
 	// compareStepSizeBytes limits the total size of the live keys of such a step.
 	compareStepSizeBytes = 1 << 20
+	// Work is counted in the rows of admission.ReadTicket. A lookup or a value costs lookupRowCount, and bytesPerRow of a key or a value one more.
+	lookupRowCount = 16
+	bytesPerRow    = 256
 )
 
+// errLargeValueCompare ends an evaluation that keeps versions, so that it holds no memory while it waits.
+var errLargeValueCompare = errors.New("a compare of values has exceeded the work of a short read")
+
 // executeReadOnlyTxn evaluates a command without writes at the store's current revision.
-func (e *Executor) executeReadOnlyTxn(ctx context.Context, client budget.ClientID, command []byte, isSerializable bool) (*apply.TxnResult, error) {
+func (e *Executor) executeReadOnlyTxn(ctx context.Context, client budget.ClientID, command []byte, reads []apply.UnboundedRead, isSerializable bool) (*apply.TxnResult, error) {
 	if err := e.store.WaitWhileDraining(ctx); err != nil {
 		return nil, err
 	}
@@ -34,55 +38,44 @@ func (e *Executor) executeReadOnlyTxn(ctx context.Context, client budget.ClientI
 			return nil, err
 		}
 	}
-	for {
-		// ErrCompacted means that a compaction overtook the attempt, which is then repeated at a later revision.
-		result, err := e.evaluateAtCurrentRevision(ctx, client, command)
-		if !errors.Is(err, mvcc.ErrCompacted) {
+	view := &revisionView{ctx: ctx, client: client, scheduler: e.scheduler, store: e.store, ticket: e.scheduler.NewReadTicket(ctx, client)}
+	defer view.ticket.Release()
+	for view.mustStayShort = slices.ContainsFunc(reads, apply.UnboundedRead.IsRangeOfValues); ; {
+		result, err := e.evaluateAtCurrentRevision(view, command)
+		switch {
+		case errors.Is(err, errLargeValueCompare):
+			view.mustStayShort, err = false, view.ticket.WaitForValueCompare()
+		case errors.Is(err, mvcc.ErrCompacted):
+			// A compaction has overtaken the attempt, which is repeated at a later revision.
+			err = ctx.Err()
+		default:
 			return result, err
 		}
-		if err := ctx.Err(); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (e *Executor) evaluateAtCurrentRevision(ctx context.Context, client budget.ClientID, command []byte) (*apply.TxnResult, error) {
-	state := &revisionView{ctx: ctx, client: client, scheduler: e.scheduler, store: e.store, slots: e.largeCompareSlots[fairqueue.GetTenant(ctx).Priority]}
-	defer state.releaseSlot()
-	state.current, state.compacted = e.store.GetRevisions()
+func (e *Executor) evaluateAtCurrentRevision(view *revisionView, command []byte) (*apply.TxnResult, error) {
+	view.current, view.compacted = e.store.GetRevisions()
 	if err := e.applier.CheckPrimary(); err != nil {
 		return nil, err
 	}
-	return apply.EvaluateReadOnlyTxn(command, state, e.store.AcquirePin)
+	return apply.EvaluateReadOnlyTxn(command, view, e.store.AcquirePin)
 }
 
-// revisionView is the store at one published revision. It lives for one evaluation, which ctx cancels.
-// It accesses the store only on a worker.
+// revisionView is the store at one published revision, for one Txn, which ctx cancels. It accesses the store only on a worker.
 type revisionView struct {
 	ctx                context.Context
 	client             budget.ClientID
 	scheduler          *admission.Scheduler
 	store              *mvcc.Store
 	current, compacted mvcc.Revision
-	// A view takes one of slots at its first large compare, and keeps it until releaseSlot.
-	slots   *fairqueue.Semaphore
-	hasSlot bool
-}
-
-// acquireSlot also returns the error of an ended ctx if v already has a slot.
-func (v *revisionView) acquireSlot() error {
-	if v.hasSlot {
-		return v.ctx.Err()
-	}
-	err := v.slots.Acquire(v.ctx, fairqueue.Request{Client: v.client, Cost: 1})
-	v.hasSlot = err == nil
-	return err
-}
-
-func (v *revisionView) releaseSlot() {
-	if v.hasSlot {
-		v.slots.Release(1)
-	}
+	ticket             admission.ReadTicket
+	// rowCount is the work so far. If mustStayShort, the work of a short read ends with errLargeValueCompare.
+	rowCount      int
+	mustStayShort bool
 }
 
 func (v *revisionView) GetRevisions() (current, compacted mvcc.Revision) {
@@ -93,29 +86,43 @@ func (v *revisionView) GetRevisionGaps() mvcc.RevisionGaps { return v.store.GetR
 
 func (v *revisionView) GetSequence() mvcc.Sequence { return mvcc.AtRevision(v.current) }
 
-func (v *revisionView) runStep(class admission.Class, step func() error) error {
-	if class == admission.List {
-		if err := v.acquireSlot(); err != nil {
-			return err
-		}
+// runStep runs step in shortClass, or as bulk work once the Txn is no short read.
+func (v *revisionView) runStep(shortClass admission.Class, step func() error) error {
+	class := shortClass
+	if v.rowCount >= admission.ShortReadRowCount {
+		class = admission.List
+	}
+	if class == admission.List && v.mustStayShort {
+		return errLargeValueCompare
+	}
+	if err := cmp.Or(v.ctx.Err(), v.ticket.WaitForStep(class, v.rowCount)); err != nil {
+		return err
 	}
 	return v.scheduler.RunStep(v.ctx, class, v.client, step)
 }
 
 func (v *revisionView) GetVersion(key []byte) (version mvcc.Version, isLive bool, err error) {
-	err = v.runStep(admission.PointRead, func() (err error) {
+	class := v.scheduler.GetPointReadClass(key)
+	err = v.runStep(class, func() (err error) {
 		version, isLive, err = v.store.GetVersion(key, v.GetSequence())
 		return err
 	})
+	if v.rowCount += lookupRowCount; err == nil && class != admission.CachedRead {
+		v.scheduler.RecordPointRead(key)
+	}
 	return version, isLive, err
 }
 
 func (v *revisionView) VisitVersions(keyRange mvcc.KeyRange, visit func(*mvcc.Version) bool) error {
 	for {
-		if err := v.runStep(admission.List, func() (err error) {
+		if err := v.runStep(admission.ShortRangeRead, func() (err error) {
+			maxKeyCount := compareStepKeyCount
+			if v.rowCount < admission.ShortReadRowCount {
+				maxKeyCount = admission.ShortReadRowCount - v.rowCount
+			}
 			var firstUnvisitedKey []byte
-			visitedBytes := 0
-			_, keyRange.Start, err = v.store.VisitVersionsInStep(keyRange, v.GetSequence(), compareStepKeyCount, func(version *mvcc.Version) bool {
+			var keyCount, visitedBytes int
+			keyCount, keyRange.Start, err = v.store.VisitVersionsInStep(keyRange, v.GetSequence(), maxKeyCount, func(version *mvcc.Version) bool {
 				if visitedBytes >= compareStepSizeBytes {
 					firstUnvisitedKey = bytes.Clone(version.Key)
 					return false
@@ -123,7 +130,7 @@ func (v *revisionView) VisitVersions(keyRange mvcc.KeyRange, visit func(*mvcc.Ve
 				visitedBytes += len(version.Key)
 				return visit(version)
 			})
-			if firstUnvisitedKey != nil {
+			if v.rowCount += lookupRowCount + keyCount + visitedBytes/bytesPerRow; firstUnvisitedKey != nil {
 				keyRange.Start = firstUnvisitedKey
 			}
 			return err
@@ -135,8 +142,8 @@ func (v *revisionView) VisitVersions(keyRange mvcc.KeyRange, visit func(*mvcc.Ve
 
 func (v *revisionView) ReadValue(version *mvcc.Version) (value []byte, err error) {
 	class := admission.PointRead
-	if version.ValueSizeBytes > maxSmallValueBytes {
-		class = admission.List
+	if v.rowCount += lookupRowCount + version.ValueSizeBytes/bytesPerRow; version.ValueSizeBytes > maxSmallValueBytes {
+		class = admission.ShortRangeRead
 	}
 	err = v.runStep(class, func() (err error) {
 		value, err = v.store.ReadValue(version)

@@ -64,8 +64,8 @@ func finishAppliedWrite(gate *admission.Gate, call *admission.Call, backlog appl
 // and fsyncs are no part of that delay, so they never shrink the window.
 func resizeWriteWindow(window int64, round admission.Round, backlog applyBacklog) (_ int64, isRampingUp bool) {
 	usedWindow, isFull := float64(min(window, round.PeakCost)), round.PeakCost >= window
-	if 2*round.LateCost > round.FinishedCost {
-		// The callers' timeouts are shorter than the latency, whatever its cause is.
+	if round.IsMostlyLate() {
+		// The cause can also be the disk or the link.
 		return max(int64(usedWindow/maxWindowFactor), minWindow), false
 	}
 	latency := max(round.MeanLatency, time.Microsecond)
