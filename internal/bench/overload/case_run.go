@@ -84,6 +84,10 @@ func (r *caseRun) runCase(ctx context.Context) (*CaseResult, error) {
 	return result, nil
 }
 
+func (r *caseRun) getDuration() time.Duration {
+	return time.Duration(r.DurationFactor * float64(r.options.Duration))
+}
+
 func (r *caseRun) completeSpecification(specification load.Specification) load.Specification {
 	specification.Config = r.stage.Config
 	specification.Config.Endpoints = nil
@@ -96,6 +100,7 @@ func (r *caseRun) completeSpecification(specification load.Specification) load.S
 	specification.PeerURL = r.members[0].ListenPeerURL
 	specification.PastRevision = r.stage.GetPastRevision(r.options.Traffic.Retention * 2 / 3)
 	specification.DrainTimeout = r.options.DrainTimeout
+	specification.StepDuration = r.getDuration() / load.CapacityStepCount
 	return specification
 }
 
@@ -159,7 +164,7 @@ func (r *caseRun) startLoad(ctx context.Context, process load.Process, specifica
 
 // holdOverload injects the faults, waits for the end of the case, and repairs them.
 func (r *caseRun) holdOverload(ctx context.Context, processes []load.Process) (err error) {
-	duration := time.Duration(r.DurationFactor * float64(r.options.Duration))
+	duration := r.getDuration()
 	caseContext, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
 	forMajority := func(apply func(*localcluster.Member) error) {

@@ -77,8 +77,11 @@ func GetCases(scale float64, budgetBytes int64) []Case {
 			allLoads = append(allLoads, single.Loads...)
 		}
 	}
-	filler := newLoads(load.FillDisk, 8, 0)
+	filler, timedKeyCount := newLoads(load.FillDisk, 8, 0), scaleCount(100_000)
 	return append(cases,
+		Case{Name: "write-overload", Loads: newLoads(load.TimedWrites, 1, timedKeyCount), DurationFactor: 1},
+		Case{Name: "read-overload", Loads: newLoads(load.TimedReads, 1, timedKeyCount), DurationFactor: 1},
+		Case{Name: "write-fairness", Loads: newLoads(load.UnfairWrites, scaleCount(4000), timedKeyCount), DurationFactor: 1},
 		Case{Name: "all-loads", Loads: allLoads, DurationFactor: 1},
 		Case{
 			Name: "no-quorum", DurationFactor: 3, PausesMajority: true,

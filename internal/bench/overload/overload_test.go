@@ -147,6 +147,29 @@ func TestEachConditionCanFail(t *testing.T) {
 	require.NotContains(t, report.FormatTable(), "  ok  ")
 }
 
+func TestCapacityConditionsJudgeTheSuccessfulRate(t *testing.T) {
+	getVerdicts := func(result LoadResult) (verdicts []bool) {
+		for _, condition := range evaluateCapacityConditions(result) {
+			verdicts = append(verdicts, condition.IsMet)
+		}
+		return verdicts
+	}
+	lowOffered, lowSuccessful := load.GetRateCounters(1.5)
+	highOffered, highSuccessful := load.GetRateCounters(4)
+	counters := map[string]int64{load.CapacityCounter: 100, lowOffered: 150, lowSuccessful: 80, highOffered: 400, highSuccessful: 79}
+	result := LoadResult{Kind: load.TimedReads, Counters: counters}
+	require.Equal(t, []bool{true, false, true}, getVerdicts(result))
+	counters[lowOffered], counters[highSuccessful], counters[load.RecoveryFailureCounter] = 100, 80, 1
+	require.Equal(t, []bool{false, true, false}, getVerdicts(result))
+
+	result.Kind, result.Latencies = load.UnfairWrites, map[string]storm.Latency{load.FairOperation: {P99Milliseconds: 299}}
+	require.Equal(t, []bool{true}, getVerdicts(result))
+	counters[load.FairFailureCounter] = 1
+	require.Equal(t, []bool{false}, getVerdicts(result))
+	counters[load.FairFailureCounter], result.Latencies[load.FairOperation] = 0, storm.Latency{P99Milliseconds: 300}
+	require.Equal(t, []bool{false}, getVerdicts(result))
+}
+
 func TestUnknownCaseIsRefused(t *testing.T) {
 	_, err := SelectCases(GetCases(1, budgetBytes), []string{"slow-disk", "slow"})
 	require.ErrorContains(t, err, `case ("slow") must be one of`)

@@ -182,6 +182,7 @@ func (r *CaseResult) evaluateConditions(phases map[string]storm.Phase, budgetByt
 	var failures []string
 	for _, result := range r.Loads {
 		failures = append(failures, result.failures...)
+		r.Conditions = append(r.Conditions, evaluateCapacityConditions(result)...)
 	}
 	add(newCondition("the loads' own checks pass", len(failures) == 0, "%s", strings.Join(failures, "; ")))
 	add(newErrorCondition("returns to normal", r.recoveryErr, fmt.Sprintf("after %.1f s", r.RecoverySeconds)))

@@ -50,6 +50,9 @@ const (
 	Streams         Kind = "streams"
 	WatchCreations  Kind = "watch creations"
 	Leases          Kind = "leases"
+	TimedWrites     Kind = "timed writes"
+	TimedReads      Kind = "timed reads"
+	UnfairWrites    Kind = "unfair writes"
 	// Random draws its data and its clients from Config.Traffic.Seed and RoundIndex.
 	Random Kind = "random clients"
 )
@@ -63,6 +66,7 @@ var functionsByKind = map[Kind]func(*runner){
 	LargeWrites: (*runner).runLargeWrites, SmallWrites: (*runner).runSmallWrites, ComplexTxns: (*runner).runComplexTxns,
 	ManyVersions: (*runner).runManyVersions, FillDisk: (*runner).runFillDisk, LargeRevision: (*runner).runLargeRevision,
 	Connections: (*runner).runConnections, Streams: (*runner).runStreams,
+	TimedWrites: (*runner).runTimedWrites, TimedReads: (*runner).runTimedReads, UnfairWrites: (*runner).runUnfairWrites,
 	WatchCreations: (*runner).runWatchCreations, Leases: (*runner).runLeases, Random: (*runner).runRandomRound,
 }
 
@@ -103,6 +107,8 @@ type Specification struct {
 	TotalCount int
 	// RatePerSecond is the offered rate of an open loop. With zero, the loop is closed.
 	RatePerSecond float64
+	// StepDuration is that of each rate of a load that measures the capacity.
+	StepDuration time.Duration
 	// RoundIndex and BudgetBytes, which scales the sizes and counts, apply to Random.
 	RoundIndex  int
 	BudgetBytes int64
