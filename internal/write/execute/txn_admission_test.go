@@ -131,6 +131,7 @@ func TestOnlyOneLargeTxnIsUnapplied(t *testing.T) {
 	node.requireQueued(t, newConditionalPut("value", "", pb.Compare_VALUE))
 	node.requireQueued(t, applytest.NewTxn(applytest.NewDelete("many/", "many0")))
 	node.requireQueued(t, applytest.NewTxn(applytest.NewDelete("deleted/", "deleted0")))
+	require.ErrorIs(t, node.executeTxn(t.Context(), largeTxn), budget.ErrExhausted)
 
 	require.NoError(t, node.executeTxn(t.Context(), newConditionalPut("few/", "few0", pb.Compare_VERSION)))
 	require.NoError(t, node.executeTxn(t.Context(), applytest.NewTxn(applytest.NewDelete("few/", "few0"))))
