@@ -1,6 +1,9 @@
 package budget
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// A member maps no file but its executable, so its major page faults show that the kernel evicts code in use,
@@ -27,6 +30,8 @@ type thrashingControl struct {
 	excessFaultCount float64
 	// ceilingBytes limits the usable memory, unless it is zero.
 	ceilingBytes int64
+	// wasThrashing is the state at ceilingChangeTime.
+	wasThrashing bool
 
 	majorFaultCount, peakMappedFileBytes              int64
 	measurementTime, thrashingTime, ceilingChangeTime time.Time
@@ -48,6 +53,7 @@ func (c *thrashingControl) limitUsableBytes(now time.Time, usage memoryUsage, av
 	if now.Sub(c.ceilingChangeTime) >= ceilingInterval {
 		c.ceilingChangeTime = now
 		c.adjustCeiling(now, usage, availableBytes)
+		c.wasThrashing = c.isThrashing()
 	}
 	if c.ceilingBytes == 0 {
 		return availableBytes
@@ -58,10 +64,10 @@ func (c *thrashingControl) limitUsableBytes(now time.Time, usage memoryUsage, av
 func (c *thrashingControl) adjustCeiling(now time.Time, usage memoryUsage, availableBytes int64) {
 	switch {
 	case c.isThrashing():
-		// A ceiling above the budget that the process now fills would release nothing.
-		startBytes := min(usage.anonymousBytes*100/processPercent, availableBytes)
-		if c.ceilingBytes != 0 {
-			startBytes = min(startBytes, c.ceilingBytes)
+		startBytes := cmp.Or(c.ceilingBytes, availableBytes)
+		if !c.wasThrashing {
+			// A ceiling above the budget that the process now fills would release nothing.
+			startBytes = min(startBytes, usage.anonymousBytes*100/processPercent)
 		}
 		floorBytes := max((usage.liveBytes+usage.getForeignBytes())*100/maxLivePercent, minUsableBytes)
 		c.ceilingBytes = max(startBytes*(100-ceilingDecreasePercent)/100, floorBytes)

@@ -17,7 +17,7 @@ const (
 	// of one class of bulk work occupy them all, and the runtime polls the network only every 10 ms.
 	baseThreadCount    = 8
 	baseBytesPerThread = 64 << 20
-	// singleCoreThreadCount lets requests be read while another thread is in fsync. See journal/cgroups.md.
+	// singleCoreThreadCount lets requests be read while another thread is in fsync. See journal/budget-on-real-hosts.md.
 	singleCoreThreadCount = 2
 )
 
