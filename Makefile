@@ -30,7 +30,7 @@ export PATH := $(CURDIR)/bin:$(PATH)
 # every thread of the process, and multiplies its page faults. Both are slow in a virtual machine.
 export GORACE := clear_shadow_mmap_threshold=1073741824
 
-.PHONY: build storm test quick-test lint unit-test protocol-test simulation-test cluster-test kubernetes-test kube-apiserver-test store-comparison-test s3-test patroni-test migration-fault-test format-fixtures dist clean
+.PHONY: build storm test quick-test lint unit-test protocol-test simulation-test cluster-test kubernetes-test kube-apiserver-test store-comparison-test s3-test patroni-test migration-fault-test guest-test format-fixtures dist clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -95,6 +95,12 @@ migration-fault-test: bin/etcd-3.5 bin/etcd-3.6 bin/etcd bin/etcdutl
 	go test -tags invariants -count=1 -timeout 2h ./test/migration -run TestMigrationSurvivesAFaultAtEachStep \
 		-fault-sources etcd-3.5,etcd-3.6,etcd,levee,etcd-auth,levee-auth $(MIGRATION_FAULT_FLAGS)
 
+# The release archive under systemd, cgroup v2 and transparent huge pages, in an emulated machine. It takes about
+# 25 minutes, and needs Debian's package qemu-system-x86. GUEST_TEST_FLAGS=-test.run=NAME selects tests.
+guest-test: bin/guest/root.img
+	$(MAKE) --no-print-directory dist DIST_PLATFORMS=linux-amd64
+	test/guest/run-tests.sh bin/guest dist/*.tar.gz $(GUEST_TEST_FLAGS)
+
 # It refuses a released version, because those fixtures stand for data that users have.
 format-fixtures:
 	go test ./test/formats -run TestWriteFixtures -count=1 -write-fixtures
@@ -151,6 +157,10 @@ bin/mvcc-0.5.0.test: internal/storage/mvcc/release_comparison_test.go
 bin/kube-apiserver-1.34:
 	micromamba create --yes --prefix $(CURDIR)/bin/kubernetes-1.34 --channel conda-forge kubernetes-server=$(KUBERNETES_1_34_VERSION)
 	ln -sf kubernetes-1.34/bin/kube-apiserver $@
+
+# It needs root, and Debian's packages debootstrap and e2fsprogs.
+bin/guest/root.img: test/guest/build-image.sh
+	$< $(@D)
 
 bin/weed:
 	micromamba create --yes --prefix $(CURDIR)/bin/seaweedfs --channel conda-forge seaweedfs=$(SEAWEEDFS_VERSION)

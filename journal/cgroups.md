@@ -35,7 +35,7 @@ Release 0.3.0 reached 398 MiB and was OOM-killed. With the change, the peak was 
 
 **Cost.** One or two small reads for each ancestor, five times a second.
 
-**Not done.** Pool floors and fixed queues keep the sizes of the original budget, so a limit below their sum can still kill the member. A changed CPU quota is not followed.
+**Not done** then; [budget-on-real-hosts.md](budget-on-real-hosts.md) continues. Pool floors and fixed queues keep the sizes of the original budget, so a limit below their sum can still kill the member. A changed CPU quota is not followed.
 The version 2 reader was tested on mock directories, and the version 2 writer of `localcluster` was not run again under QEMU.
 
 **A mistake.** `procfs` also parsed the mount table at first. It rejects the whole table if one mount has a space in its options, and reads only its first MiB.
