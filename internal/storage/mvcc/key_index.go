@@ -17,11 +17,13 @@ func (e *engine) openKeyIndex() error {
 		return err
 	}
 	e.layout.Store(decodeKeyLayout(rowValue))
+	var space spaceCheck
 	e.keys, err = keyindex.Open(keyindex.Options{
 		Rows: e.index, TableBytes: e.limits.recentTableBytes, BatchBytes: e.limits.batchBytes, IsReadOnly: e.options.isReadOnly,
 		GetFloor:            func() Revision { return e.durable.Load().reclamation.floor },
 		HasPendingDeletions: func() bool { return len(e.deletions.getPending()) > 0 },
 		FindPendingDeletion: e.findPendingDeletion, DecodeAttributes: decodeAttributes,
+		WaitForSpace:    func(ctx context.Context, batchBytes int64) error { return space.limitUnflushedRows(ctx, e, batchBytes) },
 		OnCheckpointDue: e.checkpointSignal.Notify, OnWalkEnd: e.reportIfSparse,
 	})
 	if err != nil {
@@ -53,6 +55,9 @@ func (e *engine) replayRecentEvents() error {
 		})
 		if err != nil {
 			return err
+		}
+		if isFull {
+			e.keys.ExpectManyChanges()
 		}
 		if err := e.keys.Apply(e.taskContext, &changes.Batch); err != nil {
 			return err

@@ -20,3 +20,9 @@ func CompleteConversion(t testing.TB, s *Store) {
 
 // IsConverted reports whether no key has key rows.
 func IsConverted(s *Store) bool { return s.engine.Load().layout.Load().isComplete() }
+
+// CountRecentRevisions returns the number of revisions after the last checkpoint.
+func CountRecentRevisions(s *Store) Revision {
+	e := s.engine.Load()
+	return e.published.Load().revision - e.keys.GetCheckpointedSequence().Revision
+}

@@ -17,12 +17,16 @@ func (x *Index) writeTable(ctx context.Context, table *recentTable) (err error) 
 	commitBatch := func() error { return x.options.Rows.CommitBatch(ctx, batch) }
 	w := &tableWriter{table: table, remaining: table.getSortedKeys(), possiblyWritten: x.progress.started}
 	for isDone := false; !isDone && err == nil; batch.Reset() {
-		err = cmp.Or(ctx.Err(), x.updateRows(ctx, batch, commitBatch, func(u *updater) {
+		// No iterator is open meanwhile, which would keep replaced tables on the disk.
+		if err := cmp.Or(ctx.Err(), x.options.WaitForSpace(ctx, int64(x.options.BatchBytes))); err != nil {
+			return err
+		}
+		err = x.updateRows(ctx, batch, commitBatch, func(u *updater) {
 			u.progress.started = keyspace.GetLaterSequence(u.progress.started, table.last)
 			if isDone = w.fillBatch(u); isDone {
 				u.progress.completed = table.last
 			}
-		}))
+		})
 	}
 	return err
 }

@@ -69,6 +69,8 @@ type Options struct {
 	FindPendingDeletion func(key []byte, deleted Version, creation keyspace.Sequence) (start keyspace.Sequence, isFound bool)
 	// DecodeAttributes returns what the summaries bound.
 	DecodeAttributes func(Version) Attributes
+	// WaitForSpace precedes each batch of a checkpoint, one at a time.
+	WaitForSpace func(ctx context.Context, batchBytes int64) error
 	// OnCheckpointDue requests a call of CheckpointSealedTables. It must not block.
 	OnCheckpointDue func()
 	// OnWalkEnd receives each iterator that has walked between its bounds, to find dense Pebble tombstones.
@@ -143,6 +145,13 @@ func (x *Index) Apply(ctx context.Context, batch *Batch) error {
 			return err
 		}
 	}
+}
+
+// ExpectManyChanges gives the next table the full size. Otherwise a replay would wait for the checkpoints of several small ones.
+func (x *Index) ExpectManyChanges() {
+	x.tableMutex.Lock()
+	defer x.tableMutex.Unlock()
+	x.nextTableBytes = x.options.TableBytes
 }
 
 // addChanges returns the changes for which the tables have no room.
