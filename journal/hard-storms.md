@@ -141,5 +141,5 @@ Three of the six controllers list the Leases, which takes a second. So "90%" and
 1. Repeat both `kubernetes` storms and `production-cloud-disk` on the catch-up segments and the new index, in three alternating pairs.
 2. Attribute the six bytes that a member reads for each stored byte. List blocks were 0.33 bytes for each listed byte in `production-cloud-disk`, which is about half of them.
 3. Give a page the turn that a stream has, so that paginated lists do not form the tail.
-4. A single stream uses one member's disk and less than one more core. Find out what keeps it at 270 MB/s.
+4. A single stream adds about one core to its member. Find out what keeps it at 270 MB/s.
 5. The `kubernetes` storms omit Events, the lists that follow a failed consistent read, and kube-apiserver's time for decoding. Each would make them harder.
