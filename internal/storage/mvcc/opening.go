@@ -16,12 +16,15 @@ import (
 // readOnlyFileCount is Options.MaxIndexFileCount of a read-only Store.
 const readOnlyFileCount = 16
 
+// readOnlyLatestTableBytes does not follow indexBytes, because the table is allocated at once.
+const readOnlyLatestTableBytes = 64 << 10
+
 // OpenReadOnly is Open that changes no file and starts no background work. Every write fails. Its caches
 // are small, and it refuses an index that Open would refuse with indexBytes as Options.IndexBytes.
 func OpenReadOnly(fileSystem vfs.FS, directory string, log *raftlog.Log, indexBytes int64) (*Store, error) {
 	return Open(Options{
 		FS: fileSystem, Directory: directory, Log: log, IndexBytes: indexBytes, IndexCache: budget.NewFixedCache(index.ReadOnlyCacheBytes),
-		MaxIndexFileCount: readOnlyFileCount, OnFatalError: func(error) {}, isReadOnly: true,
+		MaxIndexFileCount: readOnlyFileCount, OnFatalError: func(error) {}, isReadOnly: true, latestTableBytes: readOnlyLatestTableBytes,
 	})
 }
 

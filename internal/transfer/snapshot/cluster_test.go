@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -219,4 +220,17 @@ func TestMemberRestoredAloneRefusesLargerInitialCluster(t *testing.T) {
 	}
 	restored.Start()
 	restored.WaitUntilReady()
+}
+
+// It is not parallel, because it counts the allocations of the whole process. `levee backup` calls GetStatus within 512 MiB.
+func TestStatusOfASmallBackupAllocatesLittle(t *testing.T) {
+	source := membertest.StartCluster(t, 1)[0]
+	path := source.SaveBackup()
+	source.Stop()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := snapshot.GetStatus(t.Context(), path, nil)
+	runtime.ReadMemStats(&after)
+	require.NoError(t, err)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(64<<20))
 }
