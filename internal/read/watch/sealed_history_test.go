@@ -14,7 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"levee.example/levee/internal/read/watch/history"
 	"levee.example/levee/internal/resource/budget"
+	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/mvcc/mvcctest"
 )
 
@@ -213,4 +215,26 @@ func TestSegmentsOutlastASnapshot(t *testing.T) {
 	request.PrevKv = true
 	require.NoError(t, f.startWatch(request).receiveAll())
 	require.Greater(t, f.getCounter(segmentReadsName), readBytes)
+}
+
+// The newer watch must not get the previous value at the compaction revision, but builds the block that the older one reads.
+func TestRangeBlockOfANewerWatchServesAnOlderOne(t *testing.T) {
+	t.Parallel()
+	const eventCount, compactedRevision = 3000, 2 + 1517
+	f := newSealingFixture(t, Options{})
+	f.putInterleavedKeys(500, eventCount/500, 300)
+	f.waitUntilSealed(eventCount * 9 / 10)
+	keys := mvcc.KeyRange{Start: []byte("17/"), End: []byte("170")}
+	query := history.Query{Keys: &keys, Filter: history.Filter{IncludesPrevious: true}, From: mvcc.Sequence{Revision: compactedRevision}, Last: mvcc.AtRevision(compactedRevision)}
+	newer, done := &history.Load{Query: query, Generation: f.hub.history.JoinGeneration(history.Sparse, 1), Values: history.CacheableValues}, make(chan struct{})
+	newer.CompactedRevision, newer.OnDone = compactedRevision, func() { close(done) }
+	f.hub.history.StartLoad(newer)
+	<-done
+	defer newer.Release()
+	require.Positive(t, f.getCounter(segmentReadsName))
+
+	var batch history.Batch
+	defer batch.Release()
+	f.hub.history.ReadRevisions(&batch, query, 1<<20)
+	require.Equal(t, 1, batch.EventCount)
 }

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"levee.example/levee/internal/base/invariants"
 	"levee.example/levee/internal/read/watch/history/sealed"
 	"levee.example/levee/internal/storage/mvcc"
 )
@@ -84,12 +85,18 @@ func (r *Reader) readRangeBlock(e *encoder, query *Query) (*block, error) {
 		return nil, nil
 	}
 	builder.sortEvents()
+	// The block also serves the watchers with another CompactedRevision.
+	filter := query.getRangeSelection().filter
 	for index := range b.events {
-		e.selectParts(b, index, &query.Filter)
+		e.selectParts(b, index, &filter)
 	}
 	if err := e.encodeSelectedParts(r, b, true); err != nil {
 		b.recycle()
 		return nil, err
+	}
+	for index := 0; invariants.Enabled && index < len(b.parts); index++ {
+		state := b.parts[index].state
+		invariants.Assert(state == partEncoded || state == partCompacted, "part %d of the range block at %s has state %d", index, b.first, state)
 	}
 	return b, nil
 }
