@@ -82,6 +82,7 @@ a damaged segment would be corruption, and snapshots and recovery would gain a t
 | The first previous value of each key is cheap | It took 12 s for 50,000 keys: 34,000 reads of the log, although the runs had them in 16 MB. `Store.ReadOldValues` prefers the runs, which raised the rate from 68,000 to 134,000 events/s |
 | The dispatcher should keep values for every `prev_kv` watcher | For one that is far behind, that set is useless, and would displace the set that its catch-up needs. By calculation, `fleet` has memory for only one |
 | A narrow watch only needs fast loads | It stayed at 0.41 to 0.47 of its rate with a tenth of the history, because it searched every cached block and took a step of the scheduler for others. A read now skips segments by their indexes: 0.85 to 0.89 |
+| A range block needs only what its first reader needs | `levee-bench verify` found a watch that never advanced. A `prev_kv` watch at the compaction revision had built the block without that revision's previous value, and an older watch of the same range then missed in it after every load. The model test had not produced that pair. An assertion now requires every part |
 | A scaled-down `kubernetes-cloud-disk` shows the gain for Pods | With a tenth of the data and 300 operations/s, the lists did not end in 90 s with any version: the reads before the writes and the live previous values exceed that disk |
 
 ## Next

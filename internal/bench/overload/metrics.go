@@ -30,6 +30,8 @@ const (
 	resetMetric    = "levee_stalled_streams_reset_total"
 	evictionMetric = "levee_watch_evictions_total"
 	connectionPool = "connections"
+	// segmentPool is a cache of recent history, which outlasts the watchers. It may keep maxSegmentShare of the budget.
+	segmentPool, maxSegmentShare = "watch_segments", 0.06
 )
 
 // metrics maps a metric's name, and then the value of its first label, to a sum over members.
@@ -103,10 +105,18 @@ func waitForMetrics(ctx context.Context, cluster *localcluster.Cluster, timeout 
 	return sums, err
 }
 
+// getCacheAllowance returns the bytes that pool may hold without any client.
+func (m metrics) getCacheAllowance(pool string) float64 {
+	if pool != segmentPool {
+		return 0
+	}
+	return maxSegmentShare * m.getTotal(budgetMetric)
+}
+
 // findExcess returns the pools that have waiters, or hold more than they did in m.
 func (m metrics) findExcess(current metrics, _ int) (errs []error) {
 	for _, pool := range slices.Sorted(maps.Keys(current[usedMetric])) {
-		if used := current[usedMetric][pool]; used > m[usedMetric][pool]+trafficTolerance*m.getTotal(budgetMetric) || current[waitersMetric][pool] > m[waitersMetric][pool] {
+		if used := current[usedMetric][pool]; used > max(m[usedMetric][pool]+trafficTolerance*m.getTotal(budgetMetric), current.getCacheAllowance(pool)) || current[waitersMetric][pool] > m[waitersMetric][pool] {
 			errs = append(errs, fmt.Errorf("pool %s holds %.0f bytes, %.0f before, and has %.0f waiters", pool, used, m[usedMetric][pool], current[waitersMetric][pool]))
 		}
 	}
@@ -116,7 +126,7 @@ func (m metrics) findExcess(current metrics, _ int) (errs []error) {
 // findIdleExcess returns the pools that are not empty.
 func findIdleExcess(current metrics, memberCount int) (errs []error) {
 	for _, pool := range slices.Sorted(maps.Keys(current[usedMetric])) {
-		if used := current[usedMetric][pool]; used > 0 && (pool != connectionPool || used > float64(memberCount*scrapeBytes)) {
+		if used := current[usedMetric][pool]; used > current.getCacheAllowance(pool) && (pool != connectionPool || used > float64(memberCount*scrapeBytes)) {
 			errs = append(errs, fmt.Errorf("pool %s holds %.0f bytes", pool, used))
 		}
 	}
