@@ -17,6 +17,8 @@ These were decided by reasoning.
 
 The leader demotes at most one voter, once no voter has heard it for 60 election timeouts and at least a minute, if all others store a probe entry. It is reinstated once any voter hears it.
 
+[Two voters can be demoted](zone-loss.md) since format 6.
+
 `levee member declare-lost` covers simultaneous failures. One voter reports the declaration in its poll responses. An undamaged majority elects the newest log, and the lost voters are removed.
 The winner [removes them before it serves](bugs/failed-declaration-loses-writes.md).
 
