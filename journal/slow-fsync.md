@@ -24,15 +24,16 @@ Values stay in the log, so an entry must be written before it is applied. The pa
 - Each sync of a file of the store first syncs the log, if that has early entries. The store publishes only what it has synced, so it is never durable ahead of the log, and a power loss does not damage the member.
 - The log keeps entries that some work has yet to append. The simulation found this: they were applied and deleted before the ordinary write repeated them.
 
-The simulation finds the planted bug, a store that does not sync the log first.
+The simulation finds the planted bug, a store that does not sync the log first. Seeds 400,001 to 401,000 of `TestRandomSchedules` passed, with 10,213 early writes.
 
 ## Result
 
-Single runs of `levee-bench sites --rows put-slow-fsync` on four busy cores. The first two columns are p50 through the slow follower, in ms.
+`levee-bench sites --rows put-slow-fsync` on four busy cores. Each cell is the p50 in ms, as the median (range) of three alternating runs.
 
-| Links | Without | With | Through a healthy follower |
+| Links | The slow follower, without the patch | With it | The leader, without and with |
 |---|---|---|---|
-RESULTS
+| Loopback | 210.5 (209.3–211.6) | 5.2 (4.9–8.2) | 3.5, 2.9 |
+| Three sites; 60 ms are needed | 206.0 (204.0–207.3) | 66.8 (66.6–66.8) | 33.8, 33.9 |
 
 ## What the next person should do
 
