@@ -56,7 +56,7 @@ func (e *engine) replayRecentEvents() error {
 		if err != nil {
 			return err
 		}
-		if isFull {
+		if isFull && !e.options.isReadOnly {
 			e.keys.ExpectManyChanges()
 		}
 		if err := e.keys.Apply(e.taskContext, &changes.Batch); err != nil {

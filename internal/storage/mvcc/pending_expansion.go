@@ -64,6 +64,10 @@ func (x *deletionExpander) expandChunk(ctx context.Context, d *pendingDeletion, 
 	if err := x.spaceCheck.freeCompactedSpace(ctx, e, func() {}); err != nil {
 		return err
 	}
+	// ApplyLateDeletions would wait for this while it holds attachmentMutex, and so stop the Writer.
+	if err := e.keys.CheckpointThrough(ctx, d.start); err != nil {
+		return err
+	}
 	earlierBytes := x.spaceCheck.deletedBytes
 	err := runStep(func() error {
 		if err := e.generateChunk(d, position, &x.chunk); err != nil {

@@ -6,27 +6,40 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"levee.example/levee/internal/storage/index"
 	"levee.example/levee/internal/storage/mvcc/keyspace"
 )
 
-// writeTable commits the changes of a sealed table. A crash in between is safe, because applyChanges skips what the rows have.
+// writeTable commits the changes of the oldest table, which is sealed, and drops it. A crash in between is safe, because applyChanges skips what the rows have.
 func (x *Index) writeTable(ctx context.Context, table *recentTable) (err error) {
 	batch := x.options.Rows.NewBatch()
 	defer func() { err = errors.Join(err, batch.Close()) }()
-	commitBatch := func() error { return x.options.Rows.CommitBatch(ctx, batch) }
-	w := &tableWriter{table: table, remaining: table.getSortedKeys(), possiblyWritten: x.progress.started}
-	for isDone := false; !isDone && err == nil; batch.Reset() {
+	x.updateMutex.Lock()
+	w := &tableWriter{table: table, possiblyWritten: x.progress.started}
+	x.updateMutex.Unlock()
+	for w.remaining = table.getSortedKeys(); len(w.remaining) > 0 && err == nil; batch.Reset() {
 		// No iterator is open meanwhile, which would keep replaced tables on the disk.
-		if err := cmp.Or(ctx.Err(), x.options.WaitForSpace(ctx, int64(x.options.BatchBytes))); err != nil {
-			return err
+		if err = cmp.Or(ctx.Err(), x.options.WaitForSpace(ctx, int64(x.options.BatchBytes))); err == nil {
+			err = x.writeNextBatch(ctx, w, batch)
 		}
-		err = x.updateRows(ctx, batch, commitBatch, func(u *updater) {
-			u.progress.started = keyspace.GetLaterSequence(u.progress.started, table.last)
-			if isDone = w.fillBatch(u); isDone {
-				u.progress.completed = table.last
-			}
-		})
+	}
+	return err
+}
+
+func (x *Index) writeNextBatch(ctx context.Context, w *tableWriter, batch *pebble.Batch) error {
+	x.updateMutex.Lock()
+	defer x.updateMutex.Unlock()
+	isDone := false
+	err := x.updateRows(ctx, batch, func() error { return x.options.Rows.CommitBatch(ctx, batch) }, func(u *updater) {
+		u.progress.started = keyspace.GetLaterSequence(u.progress.started, w.table.last)
+		if isDone = w.fillBatch(u); isDone {
+			u.progress.completed = w.table.last
+		}
+	})
+	if isDone && x.progress.completed == w.table.last {
+		x.publishProgress(1)
 	}
 	return err
 }

@@ -80,8 +80,9 @@ type Options struct {
 // Index is safe for concurrent use, except that Apply has one caller at a time. It starts no goroutine.
 type Index struct {
 	options Options
-	// The lock order is updateMutex, then tableMutex.
-	// updateMutex is held while rows change. It protects progress.
+	// The lock order is checkpointMutex, updateMutex, then tableMutex. checkpointMutex is held for the checkpoint of a whole table.
+	checkpointMutex sync.Mutex
+	// updateMutex is held for one batch of rows, until its progress is published. It protects progress.
 	updateMutex sync.Mutex
 	progress    progress
 	// tableMutex serializes the changes of tables and of its newest table. It protects the two fields below.
@@ -234,8 +235,8 @@ func (x *Index) checkpointWhile(ctx context.Context, isDue func([]*recentTable) 
 }
 
 func (x *Index) checkpointOldestTable(ctx context.Context, isDue func([]*recentTable) bool) (isDone bool, err error) {
-	x.updateMutex.Lock()
-	defer x.updateMutex.Unlock()
+	x.checkpointMutex.Lock()
+	defer x.checkpointMutex.Unlock()
 	tables := x.tables.Load().tables
 	if !isDue(tables) {
 		return true, nil
@@ -244,7 +245,6 @@ func (x *Index) checkpointOldestTable(ctx context.Context, isDue func([]*recentT
 	if err := x.writeTable(ctx, tables[0]); err != nil {
 		return false, err
 	}
-	x.publishProgress(1)
 	return !isDue(x.tables.Load().tables), nil
 }
 

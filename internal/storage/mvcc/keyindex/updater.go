@@ -134,6 +134,7 @@ type LateDeletion struct {
 
 // ApplyLateDeletions adds consecutive events of the pending deletion that begins at start, although later changes may have
 // been applied. Their keys ascend. It adds rows to batch, which has their event rows, and then calls commitBatch.
+// After a CheckpointThrough of start, it waits for at most one batch of another checkpoint.
 func (x *Index) ApplyLateDeletions(ctx context.Context, start keyspace.Sequence, deletions []LateDeletion, batch *pebble.Batch, commitBatch func() error) error {
 	if err := x.CheckpointThrough(ctx, start); err != nil {
 		return err
