@@ -71,6 +71,13 @@ func (s *Stream) IsReadable() bool {
 	return s.input.isReadable()
 }
 
+// MatchesInput returns the result of matches for the unread data, which it does not consume. matches runs under the connection's mutex.
+func (s *Stream) MatchesInput(matches func(data []byte) bool) bool {
+	s.connection.mutex.Lock()
+	defer s.connection.unlock()
+	return matches(s.input.buffer)
+}
+
 // NotifyReadable calls notify once, as soon as IsReadable. It lets a stream wait without a goroutine, and replaces an earlier notify.
 func (s *Stream) NotifyReadable(notify func()) {
 	s.connection.mutex.Lock()

@@ -37,14 +37,16 @@ func (c *connection) admitStream(opened *http2.Stream) {
 	if c.divertCall(call, opened.GetID(), method) {
 		return
 	}
+	var backlogRefusal error
 	if method.CheckBacklog != nil {
-		if refusal := method.CheckBacklog(c.clientID, call.GetTimeout()); refusal != nil {
-			var record activity.Call
-			c.startCall(&record, method, call.GetMetadata)
-			call.Refuse(c.endCall(&record, method, refusal))
-			c.recordRefusal()
-			return
-		}
+		backlogRefusal = method.CheckBacklog(c.clientID, call.GetTimeout())
+	}
+	if backlogRefusal != nil && method.IsRefusable == nil {
+		var record activity.Call
+		c.startCall(&record, method, call.GetMetadata)
+		call.Refuse(c.endCall(&record, method, backlogRefusal))
+		c.recordRefusal()
+		return
 	}
 	s := &Stream{connection: c, method: method, id: opened.GetID(), transport: call, openTime: c.server.getRunningTime()}
 	s.raiseProxiedWindows()
@@ -73,10 +75,41 @@ func (c *connection) admitStream(opened *http2.Stream) {
 	c.requestSweep()
 	if c.server.goroutines.Add(1); isQueued {
 		s.socketDelay, _ = c.measureSocketBacklog()
+	}
+	switch {
+	case backlogRefusal != nil:
+		s.refuseIfRefusable(backlogRefusal, isQueued)
+		c.recordRefusal()
+	case isQueued:
 		opened.NotifyReadable(s.scheduleQueuedWrite)
-	} else {
+	default:
 		go s.runHandler()
 	}
+}
+
+// refuseIfRefusable waits without a goroutine for the start of the request. Unless Method.IsRefusable, the call then proceeds.
+func (s *Stream) refuseIfRefusable(refusal error, isQueued bool) {
+	s.connection.mutex.Lock()
+	s.startReceiveTimeoutLocked()
+	s.connection.mutex.Unlock()
+	s.transport.GetStream().NotifyReadable(func() {
+		switch {
+		case s.transport.MatchesRequest(s.method.IsRefusable) && s.tryMarkFinished():
+			s.finishCall(refusal)
+		case isQueued:
+			s.scheduleQueuedWrite()
+		default:
+			go s.runHandler()
+		}
+	})
+}
+
+// tryMarkFinished reports false if the sweeper has already ended s, which is then a queued write.
+func (s *Stream) tryMarkFinished() (wasUnfinished bool) {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	wasUnfinished, s.state = s.state != streamFinished, streamFinished
+	return wasUnfinished
 }
 
 // newUnimplementedError has the texts of grpc-go, which clients match.

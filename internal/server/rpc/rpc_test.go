@@ -54,16 +54,21 @@ func startServerOfKind(t *testing.T, kind MethodKind, tlsConfig *tls.Config, han
 }
 
 func startServerWithStreamPool(t *testing.T, kind MethodKind, tlsConfig *tls.Config, streamPoolBytes int64, handle func(*Stream) error) fixture {
+	return startServerOfMethod(t, Method{Kind: kind, Handle: handle}, tlsConfig, streamPoolBytes)
+}
+
+func startServerOfMethod(t *testing.T, method Method, tlsConfig *tls.Config, streamPoolBytes int64) fixture {
 	plan, err := budget.NewPlan(budget.MinimumBytes, maxMessageBytes)
 	require.NoError(t, err)
 	// These pools have fixed sizes, so that a test can fill them.
 	plan.Connections, plan.ProbeConnections = budget.NewPool("connections", 32<<20), budget.NewPool("probe_connections", 640<<10)
 	plan.Writes.Streams, plan.Writes.LargeMessages = budget.NewPool("streams", streamPoolBytes), budget.NewPool("large_messages", plan.MaxDecodedRequestBytes)
 	plan.Writes.Responses = plan.AddPool("responses", budget.Transient, 4<<20, 0)
+	method.FullName, method.Pools = methodName, plan.Writes
 	server := NewServer(Options{
 		Plan: plan, MaxMessageBytes: maxMessageBytes, Logger: slog.New(slog.DiscardHandler),
 		StallTimeout: time.Second, MaxTxnOperationCount: maxTxnOperationCount,
-	}, []Method{{FullName: methodName, Kind: kind, Pools: plan.Writes, Handle: handle}})
+	}, []Method{method})
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	server.Serve(listener, Endpoint{TLSConfig: tlsConfig, ServesGRPC: true, HTTPHandler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
