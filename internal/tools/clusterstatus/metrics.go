@@ -82,6 +82,7 @@ func readUsage(metrics *metricReader) Usage {
 		RefusalCount:      metrics.getSum("levee_pool_refusals_total"),
 	}
 	// Release 0.5.0 lacks these metrics.
+	usage.RefusalCount += int64(metrics.families.SumSeries("levee_admission_refusals_total"))
 	usage.UsableMemoryBytes = cmp.Or(int64(metrics.families.SumSeries("levee_memory_usable_bytes")), usage.MemoryBudgetBytes)
 	usage.IsBudgetUnconfirmed = metrics.families.SumSeries("levee_memory_budget_unconfirmed") == 1
 	usage.IsThrashing = metrics.families.SumSeries("levee_memory_thrashing") == 1
