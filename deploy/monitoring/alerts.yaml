@@ -42,13 +42,21 @@ groups:
           summary: "{{ $labels.instance }} sees no memory limit, and has no --memory-budget."
           description: It is killed under load if a parent cgroup or the machine has less than its budget. Set either.
       - alert: LeveeRequestsRefused
-        expr: rate(levee_pool_refusals_total[2m]) > 0 or rate(levee_admission_refusals_total[2m]) > 0
+        expr: rate(levee_pool_refusals_total[2m]) > 0
         for: 5m
         labels:
           severity: warning
         annotations:
-          summary: "{{ $labels.instance }} keeps refusing requests, because {{ with $labels.pool }}the pool {{ . }} is full{{ else }}the queue {{ $labels.gate }} outlasts their deadlines{{ end }}."
+          summary: "{{ $labels.instance }} keeps refusing requests, because the pool {{ $labels.pool }} is full."
           description: Find the client that fills the pool with `levee top --sort memory`, or raise the budget.
+      - alert: LeveeDeadlinesUnreachable
+        expr: rate(levee_admission_refusals_total[2m]) > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing requests, because the queue {{ $labels.gate }} would outlast their deadlines."
+          description: Find the busiest client with `levee top`, or add capacity.
       - alert: LeveePoolNearlyFull
         # Refusals start at 75%. The other pools make requests wait, and are full in every storm.
         expr: levee_pool_used_bytes{pool=~"connections|watchers|.*_streams"} / levee_pool_limit_bytes > 0.7

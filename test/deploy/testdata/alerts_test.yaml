@@ -16,6 +16,8 @@ tests:
       - {series: 'levee_memory_usable_bytes{instance="b"}', values: 100x17 60 60 60}
       - {series: 'levee_memory_budget_unconfirmed{instance="a"}', values: 1x20}
       - {series: 'levee_memory_budget_unconfirmed{instance="b"}', values: 0x20}
+      - {series: 'levee_admission_refusals_total{instance="a",gate="write"}', values: 0+5x20}
+      - {series: 'levee_admission_refusals_total{instance="b",gate="write"}', values: 0x17 9 9 9}
       - {series: 'levee_pool_refusals_total{instance="a",pool="read_streams"}', values: 0+5x20}
       - {series: 'levee_pool_refusals_total{instance="b",pool="read_streams"}', values: 0x17 9 9 9}
       - {series: 'levee_pool_limit_bytes{instance="a",pool="watch_streams"}', values: 100x20}
@@ -63,6 +65,7 @@ tests:
           - {labels: '{alertname="LeveeMemoryLimitUnknown",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeCertificateExpiring",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeRequestsRefused",instance="a"}', value: 1}
+          - {labels: '{alertname="LeveeDeadlinesUnreachable",instance="a"}', value: 1}
           - {labels: '{alertname="LeveePoolNearlyFull",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeListsQueued",instance="a"}', value: 1}
           - {labels: '{alertname="LeveeWatchersEvicted",instance="a"}', value: 1}
