@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +11,16 @@ import (
 )
 
 // ErrDeadlineUnreachable means that a Gate has refused a call, which has had no effect.
-var ErrDeadlineUnreachable = fmt.Errorf("%w: the calls that are queued before this one would outlast its deadline", budget.ErrExhausted)
+var ErrDeadlineUnreachable error = deadlineError{}
+
+// deadlineError is retryable like budget.ErrExhausted, whose text would name the wrong cause.
+type deadlineError struct{}
+
+func (deadlineError) Error() string {
+	return "the calls that are queued before this one would outlast its deadline"
+}
+
+func (deadlineError) Unwrap() error { return budget.ErrExhausted }
 
 // defaultCallTimeout stands for the deadline of a call without one. It is the default request timeout.
 const defaultCallTimeout = 7 * time.Second
