@@ -32,6 +32,8 @@ var errNotStarted = errors.New("neither StartControllers nor StartWatchers was c
 
 // JoinOptions configures JoinRun.
 type JoinOptions struct {
+	// SharesProcess leaves the threads and the garbage collector as they are, because the process has other work.
+	SharesProcess bool
 	Role Role
 	// ConnectTimeout limits the wait for the coordinator to listen.
 	ConnectTimeout time.Duration

@@ -25,6 +25,8 @@ type Service struct {
 	// ballast is never touched, so it uses no memory. It counts as live heap, and
 	// so lengthens the interval between garbage collections.
 	ballast []byte
+	// sharesProcess is JoinOptions.SharesProcess.
+	sharesProcess bool
 }
 
 // tuneRuntime sizes the garbage collector's interval by the run's scale. It also
@@ -34,6 +36,9 @@ type Service struct {
 // totalThreadCount. The kernel shares the cores by thread, so a role with more threads
 // would take CPU time from the members and the other roles: see journal/storm-set.md.
 func (s *Service) tuneRuntime(config Config, totalThreadCount, processCount int) {
+	if s.sharesProcess {
+		return
+	}
 	dataSizeBytes := config.Traffic.ObjectCount * config.Traffic.MeanObjectSizeBytes
 	s.ballast = make([]byte, min(max(dataSizeBytes/10/processCount, 32<<20), 1<<30))
 	runtime.GOMAXPROCS(min(workload.ScaleCount(totalThreadCount, 1/float64(processCount)), runtime.GOMAXPROCS(0)))

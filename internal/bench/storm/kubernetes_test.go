@@ -11,15 +11,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"levee.example/levee/internal/bench/clients"
 )
 
-// newSmallKubernetesStorm has so few heartbeat keys that their writes conflict.
+// newSmallKubernetesStorm writes each heartbeat key every 1.5 s. With fewer keys, the repeated conflicts would overload a slow machine.
 func newSmallKubernetesStorm(t *testing.T) StormOptions {
 	options := newSmallStorms(t, "kubernetes")[0]
-	options.Cluster.UsesTLS, options.Traffic.WritesPerSecond, options.Traffic.HeartbeatKeyCount = false, 120, 10
+	traffic := &options.Traffic
+	options.Cluster.UsesTLS, traffic.WritesPerSecond, traffic.HeartbeatKeyCount = false, 48, 60
+	traffic.WarmUp, traffic.Retention, traffic.ConsistentReadInterval = 3*time.Second, time.Hour, 250*time.Millisecond
 	return options
 }
 
@@ -27,12 +30,12 @@ func TestKubernetesStormWritesOnlyByComparison(t *testing.T) {
 	var transactionCount, conflictCount atomic.Int64
 	report, err := runStormThroughProxy(t, newSmallKubernetesStorm(t).Options, func(message proto.Message) error {
 		if response, ok := message.(*pb.TxnResponse); ok {
-			// Every tenth response arrives after the next write of its key has begun.
-			if transactionCount.Add(1)%10 == 0 {
-				time.Sleep(300 * time.Millisecond)
-			}
 			if !response.Succeeded {
 				conflictCount.Add(1)
+			}
+			// The writer does not learn the revision of every tenth write, so the next write of that key conflicts.
+			if transactionCount.Add(1)%10 == 0 {
+				return rpctypes.ErrGRPCTimeout
 			}
 		}
 		return nil
@@ -56,7 +59,6 @@ func TestKubernetesStormReportsWrongReadsAndALateWatch(t *testing.T) {
 	// All watches wait for the first caller.
 	delayWatches := sync.OnceFunc(func() { time.Sleep(clients.ConsistentReadTimeout + 2*time.Second) })
 	options := newSmallKubernetesStorm(t).Options
-	options.Traffic.Retention = time.Hour
 	report, err := runStormThroughProxy(t, options, func(message proto.Message) error {
 		switch response := message.(type) {
 		case *pb.WatchResponse:

@@ -43,7 +43,7 @@ func runJoinedStorm(t *testing.T, alter func(proto.Message) error) (*Report, err
 	var processes errgroup.Group
 	for _, role := range append(slices.Repeat([]clients.Role{clients.RoleControllers, clients.RoleWatchers, clients.RoleHeartbeats}, 2), clients.RoleControllers) {
 		processes.Go(func() error {
-			return clients.JoinRun(ctx, options.Listener.Addr().String(), clients.JoinOptions{Role: role, ConnectTimeout: verifytest.Timeout, Certificate: options.Certificate})
+			return clients.JoinRun(ctx, options.Listener.Addr().String(), clients.JoinOptions{SharesProcess: true, Role: role, ConnectTimeout: verifytest.Timeout, Certificate: options.Certificate})
 		})
 	}
 	report, err := RunStorm(ctx, options)
