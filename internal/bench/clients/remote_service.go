@@ -55,7 +55,7 @@ func JoinRun(ctx context.Context, address string, options JoinOptions) error {
 	defer stop()
 	service := &RemoteService{options: options}
 	if err := ServeService(ctx, connection, connection, func(ctx context.Context) any {
-		service.local.ctx = ctx
+		service.local.ctx, service.local.sharesProcess = ctx, options.SharesProcess
 		return service
 	}); err != nil || service.isFinished.Load() {
 		return err
