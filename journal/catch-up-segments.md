@@ -39,6 +39,11 @@ These are single runs on two cores of a busy machine, unless stated:
 | Puts/s beside 20,000 `NOPUT` watchers, and without watchers | 2,270; 8,680 | 8,480; 7,070 |
 | Watches/s of one key from before 2 million other events, and before 200,000 | 2.2; 2,900 (an earlier measurement) | 2,430 and 2,540; 2,870 (two runs) |
 
+With 128 MiB, `--scale 0.15` and `--restart`, on an overloaded machine, one run each showed no gain: `sparse-spread` had a median of 9.7 s against 11.3 s, `sparse-together` took 10.5 s against 9.0 s,
+and `heartbeats` did 68,000 events/s against 94,000. The table is too small there, so a dense `prev_kv` range now returns to the pass once the table has overflowed. **That rule came after all figures of this entry, and is not measured.**
+
+**What limits `heartbeats`.** In a profile at scale 0.4, building range blocks took 67% of the member's CPU time, on one goroutine at a time. The table of previous values was 30 points of that, decoding 8 and sorting 6. Sending took 18%.
+
 ## The design
 
 [docs/internals/watches.md](../docs/internals/watches.md#catch-up-segments) has the rules. The choices behind them:
@@ -78,7 +83,7 @@ a damaged segment would be corruption, and snapshots and recovery would gain a t
 |---|---|
 | A table that fits its values is large enough | 15% of the previous values missed. The slabs had grown to the limit while two thirds full, and left the map no memory for further keys. The map now takes over a slab |
 | Grow the table when eight sampled slabs are mostly live | Keys that are rewritten in turn leave a few slabs entirely dead, which samples miss: 1.6 times the live bytes, without a bound. The sum of live bytes decides now |
-| Misses of that table cost the same with either loader | At 15% misses the pass did 169,000 events/s on the slow disk, and the segments 45,000. The pass has just brought the log into the page cache. **A table that is too small is therefore worse with segments** |
+| Misses of that table cost the same with either loader | At 15% misses the pass did 169,000 events/s on the slow disk, and the segments 45,000. The pass has just brought the log into the page cache. So a dense range leaves the segments when the table overflows |
 | The first previous value of each key is cheap | It took 12 s for 50,000 keys: 34,000 reads of the log, although the runs had them in 16 MB. `Store.ReadOldValues` prefers the runs, which raised the rate from 68,000 to 134,000 events/s |
 | The dispatcher should keep values for every `prev_kv` watcher | For one that is far behind, that set is useless, and would displace the set that its catch-up needs. By calculation, `fleet` has memory for only one |
 | A narrow watch only needs fast loads | It stayed at 0.41 to 0.47 of its rate with a tenth of the history, because it searched every cached block and took a step of the scheduler for others. A read now skips segments by their indexes: 0.85 to 0.89 |
@@ -90,4 +95,5 @@ a damaged segment would be corruption, and snapshots and recovery would gain a t
 1. **Build the blocks of a dense range in parallel.** Both `heartbeats` rows miss their target. Decoding a window and adding its values to the table can run for several windows at once; only taking the previous values must follow all earlier windows.
 2. **Capture by a cluster-wide signal.** Members can exchange the ranges that they serve with `prev_kv`, and those that are being listed. Store previous values where the two overlap, on every member. That serves a Pod watch wherever it lands, and ends the capture in the steady state.
 3. **Store small previous values too while their watcher is gone.** The sealer can take over the live table for that time. A catch-up would then need neither its own table nor the first read of each key. `fleet` has 500,000 such keys, whose values are in the log and not in runs, and the benchmark does not show that.
-4. Measure `production` and `fleet` with and without segments. `plain` has dense ranges, so it pays for sealing and gains little.
+4. The restarted Pod watch on a slow disk has no measurement: only a test shows that segments supply its previous values. Run `levee-bench storm kubernetes-cloud-disk` at full scale.
+5. Measure `production` and `fleet` with and without segments. `plain` has dense ranges, so it pays for sealing and gains little.

@@ -50,8 +50,10 @@ func (c *catchUpLoaders) addEntries(r *Reader, entries ...queueEntry) {
 	}
 	passCount := 0
 	for index, entry := range entries {
+		// A pass reads the log, so it finds the previous values that the table has lost in the page cache.
+		allowsDense := waitingCount == 1 && (!entry.load.IncludesPrevious || !r.previousValues.catchUp.hasOverflowed.Load())
 		// A revision that needs several blocks is read from the store.
-		if s, _ := r.findExtent(&entry.load.Query, entry.from.Revision, waitingCount == 1); s == nil || entry.load.Values != CacheableValues {
+		if s, _ := r.findExtent(&entry.load.Query, entry.from.Revision, allowsDense); s == nil || entry.load.Values != CacheableValues {
 			entries[index], entries[passCount] = entries[passCount], entries[index]
 			passCount++
 		}

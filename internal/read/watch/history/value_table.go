@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
@@ -55,6 +56,8 @@ type valueTable struct {
 	// addedCount counts the calls of addValue.
 	addedCount uint64
 	random     *rand.Rand
+	// hasOverflowed means that the table has evicted a slab for new values since it was last freed. It does not need mutex.
+	hasOverflowed atomic.Bool
 }
 
 func newValueTable(pool *budget.Pool) *valueTable {
@@ -147,8 +150,7 @@ func (t *valueTable) allocateRecordLocked(recordBytes int) bool {
 			t.removeLastSlabLocked()
 			t.slotCount += slabBytes / mapSlotBytes
 		case len(t.slabs) > 0:
-			t.openIndex = t.random.IntN(len(t.slabs))
-			t.emptySlabLocked(t.openIndex)
+			t.evictSlabLocked()
 		}
 	}
 	if len(t.slabs) == 0 || len(t.slabs[t.openIndex].data)+recordBytes > slabBytes {
@@ -170,9 +172,14 @@ func (t *valueTable) replaceOpenSlabLocked() {
 		}
 		t.compactSlabLocked(t.openIndex)
 	case slabCount > 0:
-		t.openIndex = t.random.IntN(slabCount)
-		t.emptySlabLocked(t.openIndex)
+		t.evictSlabLocked()
 	}
+}
+
+func (t *valueTable) evictSlabLocked() {
+	t.openIndex = t.random.IntN(len(t.slabs))
+	t.emptySlabLocked(t.openIndex)
+	t.hasOverflowed.Store(true)
 }
 
 func (t *valueTable) visitLiveRecordsLocked(slabIndex int, visit func(hash uint32, record []byte)) {
@@ -212,6 +219,7 @@ func (t *valueTable) setLimit(limitBytes int64) {
 	defer t.mutex.Unlock()
 	if t.limitBytes = limitBytes; limitBytes < slabBytes && t.slotCount+len(t.slabs) > 0 {
 		t.locations, t.slotCount, t.slabs, t.liveBytes = map[uint32]slabLocation{}, 0, nil, 0
+		t.hasOverflowed.Store(false)
 	}
 	for t.getUsedBytesLocked() > limitBytes {
 		if t.removeLastSlabLocked(); len(t.locations) <= t.slotCount/2 {

@@ -53,8 +53,10 @@ func TestValueTableFollowsItsKeysAndItsLimit(t *testing.T) {
 			name := fmt.Sprintf("isCyclic=%t limitBytes=%d", isCyclic, limitBytes)
 			require.GreaterOrEqual(t, hitFraction, minHitFraction, name)
 			require.LessOrEqual(t, pool.GetUsedBytes(), min(limitBytes, workingSetBytes*3/2), name)
+			require.Equal(t, limitBytes < workingSetBytes, table.hasOverflowed.Load(), name)
 			table.setLimit(0)
 			require.Zero(t, pool.GetUsedBytes(), name)
+			require.False(t, table.hasOverflowed.Load(), name)
 		}
 	}
 }
