@@ -40,7 +40,7 @@ These are single runs on two cores of a busy machine, unless stated:
 | Watches/s of one key from before 2 million other events, and before 200,000 | 2.2; 2,900 (an earlier measurement) | 2,430 and 2,540; 2,870 (two runs) |
 
 With 128 MiB, `--scale 0.15` and `--restart`, on an overloaded machine, one run each showed no gain: `sparse-spread` had a median of 9.7 s against 11.3 s, `sparse-together` took 10.5 s against 9.0 s,
-and `heartbeats` did 68,000 events/s against 94,000. The table is too small there, so a dense `prev_kv` range now returns to the pass once the table has overflowed. **That rule came after all figures of this entry, and is not measured.**
+and `heartbeats` did 68,000 events/s against 94,000. The table is too small there, so a dense `prev_kv` range now returns to the pass once the table has overflowed. That rule came after all other figures of this entry. With it, and without `--restart`, one more run did 74,000 events/s, so **128 MiB may be slower than in 0.5.0, and needs alternating runs on a quiet machine.**
 
 **What limits `heartbeats`.** In a profile at scale 0.4, building range blocks took 67% of the member's CPU time, on one goroutine at a time. The table of previous values was 30 points of that, decoding 8 and sorting 6. Sending took 18%.
 
