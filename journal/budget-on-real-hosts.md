@@ -19,6 +19,16 @@
 | `GODEBUG=disablethp=1` | Not tried. It covers the Go heap, and not Pebble's C allocations |
 | `prctl(PR_SET_THP_DISABLE)` | Chosen |
 
+`overload --case random --seed 2` at 128 MiB in the guest. The later runs also have other changes of release 0.6.0:
+
+| Build | Rounds | Reported peak | Charged without a row | Needless starts of shedding |
+|---|---|---|---|---|
+| 0.5.0 | 2 | 80.1% | 39 MiB | 1, so the test fails |
+| Huge pages off | 4 | 69.4% | 0 MiB | 0 |
+| The same, later | 2 | 68.2% | 0 MiB | 0 |
+
+Full pools still refuse calls in these rounds. In the run of four rounds, the well-behaved client once waited 11.5 s, against a limit of 10 s that the guest does not enforce.
+
 The cost in TLB misses is not measured: the development machine has `madvise`, and emulated times mean nothing. Every speed figure of the project was measured without huge pages.
 
 ## Threads on one core
@@ -69,6 +79,10 @@ A member with a budget of 512 MiB had a hidden limit lowered to 10 MiB above its
 | The live memory | 3,910 faults, one scrape of 5 s, and then 43 MiB in use. With a hidden `memory.high`: one scrape of 11 s |
 
 That version also overshot, from 137 to 85 MiB, because every step started from the falling usage. Now only the first step does.
+
+## Found on the way
+
+The shipped backup unit was OOM-killed in a loop, because a read-only store allocated a table of 696 MiB. No test in CI runs `levee backup` under its limit of 512 MiB.
 
 ## Next
 
