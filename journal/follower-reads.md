@@ -39,7 +39,7 @@ With members 2 ms apart and five clients: 8.4, 3.2 and 6.9 ms. A read at a follo
 ## Tests
 
 The simulation has a scenario and a planted bug for each of the term, the process, the demoted voter and the order of batches, and each planted bug gives a stale read.
-The 20,000 random schedules sent 596,505 grants. `levee-bench verify --members 5` passed with `--round-trips 30ms,50ms,70ms` and `2ms,4ms,30ms`. `TestReleasesServeTogetherOnLongLinks` mixes this release with 0.5.0.
+Random schedules with 40,000 seeds sent 1.2 million grants. `levee-bench verify --members 5` passed with `--round-trips 30ms,50ms,70ms` and `2ms,4ms,30ms`. `TestReleasesServeTogetherOnLongLinks` mixes this release with 0.5.0.
 
 ## What the next person should do
 

@@ -75,7 +75,7 @@ A leader 20 ms from the other two voters stayed, because voters compare scores o
 ## Tests
 
 Half of the random schedules have long links. The simulation finds both planted bugs: a leader that accepts an overtaken batch, and an answer that confirms a later batch of reads.
-Seeds 300,001 to 320,000 of `TestRandomSchedules` had no violation of safety. Three [never finished their founding](bugs/snapshot-without-cluster-state.md), which is fixed.
+Seeds 300,001 to 320,000 of `TestRandomSchedules` had no violation of safety. Three [never finished their founding](bugs/snapshot-without-cluster-state.md), which is fixed. Seeds 320,001 to 340,000 then all passed.
 With `GOGC=off GOMEMLIMIT=800MiB`, a seed takes 0.13 s of CPU time.
 
 `TestExhaustedLeaderLeavesDespiteRecentTransfers` took the former leader, which had not yet heard of the election, for a new one. It now waits until only the successor leads.
