@@ -65,9 +65,36 @@ One gate for all sizes would make small reads wait for large ones. With one for 
 
 The reader refused every write of a connection with a backlog, so 26 of 186 releases of a lock were refused, and clientv3 does not repeat those. It now refuses a Put, and a Txn whose first bytes show one.
 
+## Results
+
+These include the new key index. The members shared two cores.
+
+| Load | Result |
+|---|---|
+| Txns, timeout 1 s | 607 and 554 of 695 calls/s, and then all |
+| Txns, timeout 5 s, steps of 24 s | 653 and 605 of 687. Two runs with other processes on the same cores: 589 and 403 of 699; 279 and 51 of 721 |
+| Txns, members of 128 MiB | 266 and 317 of 468, on such shared cores |
+| Ranges of 2,000 keys | 839 and 934 of 634, on such shared cores |
+| Filtered Ranges of 4,000 keys, which clientv3 repeats | 1,046 and 772 of 1,525, on such shared cores |
+| A cached Get beside 3,000 and 300 IOPS; a small compare | 4.9 and 1.2 ms; 1.0 ms |
+| Four clients at 30% of the capacity, beside 4,000 Txns in flight | They succeed, in a median of 148 ms and a **p99 of 605 ms**. On shared cores 813 ms, and a tenth was refused |
+| A follower with 0.06 cores, timeouts of 2 s | 4.1% of the calls fail, where a third did |
+
+Against a build whose gates admit everything:
+
+| Load | With gates | Without |
+|---|---|---|
+| `levee-bench writes`, one member, closed loop, writes/s | 74,800 and 69,600 | 78,700 and 56,500 |
+| `levee-bench sites --round-trips 70ms`, 1,000 clients, Puts/s | 7,350 | 7,437 |
+| `levee-bench storm --scale 0.04 --controllers 40`, three members of 256 MiB | 1.8 s | 2.7 s |
+
+The noise exceeds each of these differences. Nothing was measured on a quiet machine, and no load between sites has filled the window outside the simulation.
+
 ## What the next person should do
 
 1. **Calls that cost little more than their refusal still collapse.** With single Puts on 0.4 cores, 128% of the capacity succeeded at 1.5 times and none at 4 times. Ranges of 200 keys on one core reached 49% and 1%.
    The queue is then Go's run queue, with thousands of handlers that have not reached a gate: a probe's Get took 1 s. Call `Gate.Submit` from the connection's reader, with `Call.OnDecision` in place of a goroutine, when small calls move there.
-2. A lagging member redirects a call in its handler, after decoding it. Move that to the reader too.
-3. The back-pressure of the store precedes the gate, and is not fair among clients.
+2. **The p99 of other clients misses its target of 300 ms.** The probe's linearizable Get, which passes no gate, had a p99 of 367 ms in the same run, so apply itself pauses on two shared cores.
+   Measure `levee-bench overload --case write-fairness` on dedicated cores first. Then consider starting a client's only write without a wait for the window.
+3. A lagging member redirects a call in its handler, after decoding it. Move that to the reader too. Its delay is that of an earlier instant, so some calls still time out there.
+4. The back-pressure of the store precedes the gate, and is not fair among clients.
