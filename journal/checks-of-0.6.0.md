@@ -47,7 +47,7 @@ The scripts that reproduce earlier bugs on real processes:
 | Clients | b29393fe | 30 of 34 | Three lacked Patroni or npm's `etcd3`. One failed once; see below |
 | Access | b29393fe | 23 of 24 | One lacked Patroni |
 | Archives | b29393fe, four at 8711390d | 20 of 20 | |
-| Cutover | b29393fe | 50 of 55 | One fails on 0.5.0 too, and one needs a member before 0.5.0. 3 were not run, for lack of time. |
+| Cutover | b29393fe | 52 of 55 | One fails on 0.5.0 too, one needs a member before 0.5.0, and one could not build etcd 3.5 without a network |
 
 ## The defect
 
