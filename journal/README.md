@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their measurements, what failed, and the choice.
 Entries describe the code at the time of the decision. [docs/](../docs) describes the current product.
-[bugs/](bugs) has one report for each bug, named after its symptom.
+[bugs/](bugs) has one report for each bug, named after its symptom. [patches/](patches) has unfinished changes, each described by the entry of the same name.
 
 ## Storage
 
@@ -21,6 +21,9 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [One reserve and one disk credit](disk-credit.md)
 - [Large deletions become pending rows](pending-deletions.md)
 - [Calls whose time follows the store, not the answer](call-times-by-size.md)
+- [What remains after the key index](key-index-plan.md)
+- [The key index: current state and history apart](key-index.md)
+- [One table of latest states](latest-table.md)
 
 ## Replication and recovery
 
@@ -42,6 +45,12 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Continuous backup and point-in-time restore](continuous-backup.md)
 - [A dead voter and reboots](voter-demotion.md)
 - [Moving stock clients away from a member that cannot serve](client-redirection.md)
+- [The cutover reads etcd's log after the stop](cutover-seal.md)
+- [A follower confirms its own reads](follower-reads.md)
+- [Several rounds in flight on long links](pipelining.md)
+- [Applying committed entries beside a slow fsync](slow-fsync.md)
+- [Unsafe defaults](unsafe-defaults.md)
+- [A lost zone, and then a reboot](zone-loss.md)
 
 ## Writes and leases
 
@@ -66,6 +75,7 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [The server's CPU for a listed gigabyte](list-cpu.md)
 - [What a block load costs in a storm](list-load-costs.md)
 - [The size of a list's writes](list-write-size.md)
+- [Spreading lists and watches over the members](spreading.md)
 
 ## Watches
 
@@ -75,6 +85,8 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Which limits of watches and leases are bugs](watch-and-lease-limits.md)
 - [Which watch streams are evicted](watch-eviction.md)
 - [Watches in a storm: previous values, shared segments and coalescing](watch-storm.md)
+- [Catch-up by key range, and where previous values come from](catch-up-segments.md)
+- [Watch streams wait and end without a goroutine each](stream-callbacks.md)
 
 ## Memory and scheduling
 
@@ -89,6 +101,9 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Keeping writes fast while lists take the CPUs](write-latency-control.md)
 - [Members that share a disk](shared-disk-probes.md)
 - [Where each limit of a tenant is decided](tenants.md)
+- [Admission by time](admission-by-time.md)
+- [The budget on hosts with cgroup v2, systemd and huge pages](budget-on-real-hosts.md)
+- [Point reads limit bulk work on the disk](point-read-delay.md)
 
 ## Transport and clients
 
@@ -131,9 +146,16 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [An independent check of release 0.4.0](final-check.md)
 - [What the fixes of 0.5.0 cost in the storm](cost-of-the-fixes.md)
 - [The final check of 0.5.0](final-check.md)
+- [Independent checks of 0.6.0's first changes](checks-of-0.6.0.md)
+- [The hard storms on one machine](hard-storms.md)
+- [Limits on separate machines](limits-on-separate-machines.md)
+- [The disk space of test members](test-disk-space.md)
 
 ## Background
 
 - [Prior art: bounded-memory reads, watches and Raft logs](prior-art.md)
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Packaging and the status command](packaging.md)
+- [Should runs be compressed by block?](compressed-runs.md)
+- [The copier waits for heartbeats to be superseded](copy-lag.md)
+- [The manual's structure](manual.md)
