@@ -257,7 +257,7 @@ linters:
           files: ["**/internal/write/apply/*.go", "!$test"]
           allow:
             - levee.example/levee/internal/tenant$
-            - levee.example/levee/internal/transfer/changes
+            - levee.example/levee/internal/write/changes
             - bytes
             - cmp
             - encoding/binary
@@ -283,7 +283,7 @@ linters:
           allow:
             - levee.example/levee/internal/tenant$
             - levee.example/levee/internal/base/version
-            - levee.example/levee/internal/transfer/changes
+            - levee.example/levee/internal/write/changes
             - levee.example/levee/internal/auth
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/replication/capacity
@@ -321,7 +321,7 @@ linters:
             - levee.example/levee/internal/storage/mvcc
         changes:
           list-mode: lax
-          files: ["**/internal/transfer/changes/**", "!$test"]
+          files: ["**/internal/write/changes/**", "!$test"]
           deny: *levee
           allow:
             - levee.example/levee/internal/auth$
@@ -369,7 +369,7 @@ linters:
             - levee.example/levee/internal/storage/mvcc
             - levee.example/levee/internal/storage/raftlog
             - levee.example/levee/internal/transfer/snapshot
-            - levee.example/levee/internal/transfer/changes
+            - levee.example/levee/internal/write/changes
             - levee.example/levee/internal/base/version
         api:
           list-mode: lax
@@ -378,7 +378,7 @@ linters:
           allow:
             - levee.example/levee/internal/tenant
             - levee.example/levee/internal/base/diskio
-            - levee.example/levee/internal/transfer/changes
+            - levee.example/levee/internal/write/changes
             - levee.example/levee/internal/auth
             - levee.example/levee/internal/server/activity
             - levee.example/levee/internal/write/apply

@@ -18,7 +18,7 @@ import (
 	"levee.example/levee/internal/server/member/config"
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/server/rpc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 func TestCertificateNamesAUserUnlessThereIsAToken(t *testing.T) {

@@ -24,7 +24,7 @@ import (
 
 	"levee.example/levee/internal/server/api"
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // arrivalDelay lets concurrent requests reach a member. If one arrives later, the test is weaker, and still passes.

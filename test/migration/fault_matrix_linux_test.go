@@ -16,7 +16,7 @@ import (
 
 	"levee.example/levee/internal/bench/peerproxy"
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 var (

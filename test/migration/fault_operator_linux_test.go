@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/tools/localcluster"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 const (

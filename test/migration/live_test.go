@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // These flags scale TestCutoverUnderLoad for the figures in docs/internals/measurements.md.

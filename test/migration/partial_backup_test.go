@@ -14,8 +14,8 @@ import (
 
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot"
+	"levee.example/levee/internal/write/changes"
 )
 
 func TestBackupOfAPartialLoadIsRefused(t *testing.T) {

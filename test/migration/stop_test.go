@@ -18,7 +18,7 @@ import (
 
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/tools/expectedfailure"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 func readPhase(t *testing.T, endpoints []string) changes.Phase {

@@ -21,7 +21,7 @@ import (
 	"levee.example/levee/internal/base/wait/waittest"
 	"levee.example/levee/internal/bench/verify/verifytest"
 	"levee.example/levee/internal/tenant"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 func addEntries(t *testing.T, entryCount int, addEntry func(index int) error) {

@@ -12,8 +12,8 @@ import (
 
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
+	"levee.example/levee/internal/write/changes"
 )
 
 // followStopper calls cancel once the target has a complete revision.

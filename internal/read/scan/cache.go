@@ -49,11 +49,11 @@ type cache struct {
 	loadTurns        loadTurns
 	// wasLastLoadShort allows a rankExchange.
 	wasLastLoadShort bool
-	// throttledCounts has the number of lists of each generation that wait for the send rate, if that is
+	// throttledCounts has the number of lists of each cohort that wait for the send rate, if that is
 	// positive. deadlineTimer starts the loads that they defer.
 	throttledCounts map[int64]int
 	deadlineTimer   *time.Timer
-	generations     sharing.Generations
+	cohorts         sharing.Cohorts
 	// cursors holds the lists that make progress.
 	cursors map[*cursor]struct{}
 	// hints holds the positions of paginated lists between two pages.

@@ -16,9 +16,9 @@ const (
 	// The cache expects the next page of a list for this long. A short list has often ended on another member.
 	longHintTimeout  = 10 * time.Second
 	shortHintTimeout = time.Second
-	// noGeneration is the generation of a list that no other waits for.
-	noGeneration  = math.MaxInt64
-	anyGeneration = -1
+	// noCohort is the cohort of a list that no other waits for.
+	noCohort  = math.MaxInt64
+	anyCohort = -1
 	// hintSizeBytes is the largest size of a hint; a list with longer keys gets none.
 	hintSizeBytes = 512
 	// hintOverheadBytes is the size of a hint without its keys.
@@ -79,12 +79,12 @@ type listPosition struct {
 	isRemote bool
 	// isUncertain means that a remote list may already have ended, or be far past its position.
 	isUncertain bool
-	// isLong means that the loads of the list may be deferred for other lists of its generation, and theirs for it.
+	// isLong means that the loads of the list may be deferred for other lists of its cohort, and theirs for it.
 	isLong bool
 	// wasLong means that isLong held for an earlier page. The last pages of a long list have only a short range left.
-	wasLong    bool
-	generation int64
-	priority   fairqueue.Priority
+	wasLong  bool
+	cohort   int64
+	priority fairqueue.Priority
 }
 
 func (c *cache) openCursor(ctx context.Context, client budget.ClientID, selected *selection, rank listRank) *cursor {
@@ -94,14 +94,14 @@ func (c *cache) openCursor(ctx context.Context, client budget.ClientID, selected
 		unsentCount: selected.candidateCount, sharerCount: 1, hasLargePages: selected.sizeBytes > c.scanner.longListBytes/2,
 		position: listPosition{
 			point: selected.point, remaining: mvcc.KeyRange{End: selected.keyRange.End},
-			generation: noGeneration, priority: fairqueue.GetTenant(ctx).Priority,
+			cohort: noCohort, priority: fairqueue.GetTenant(ctx).Priority,
 			isLong: !selected.isShort && (!selected.isMeasured || selected.estimateRangeBytes() > c.scanner.longListBytes),
 		},
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if opened.position.isLong {
-		opened.position.generation = rank.adjustGeneration(c.generations.AssignGeneration(int64(opened.point.Revision), time.Now()))
+		opened.position.cohort = rank.adjustCohort(c.cohorts.AssignCohort(int64(opened.point.Revision), time.Now()))
 		opened.rank = rank
 	}
 	id := hintID{opened.point, string(opened.rangeEnd)}

@@ -21,7 +21,7 @@ const (
 	rankingTimeout        = 10 * time.Minute
 	// loadsPerRank later loads may overtake one whose rank is one step higher. All steps together are below loadsPerPriority.
 	loadsPerRank = loadsPerPriority / (int64(maxRank) + 1)
-	// rankShift puts a rank above the revision in a generation.
+	// rankShift puts a rank above the revision in a cohort.
 	rankShift = 56
 )
 
@@ -36,8 +36,8 @@ func (r listRank) getSendClient(client budget.ClientID) budget.ClientID {
 	return math.MaxUint64 - budget.ClientID(r)
 }
 
-// adjustGeneration makes the lists of a higher rank count as younger, so that no list waits for them.
-func (r listRank) adjustGeneration(generation int64) int64 { return generation + int64(r)<<rankShift }
+// adjustCohort makes the lists of a higher rank count as younger, so that no list waits for them.
+func (r listRank) adjustCohort(cohort int64) int64 { return cohort + int64(r)<<rankShift }
 
 // listRanking is safe for concurrent use.
 type listRanking struct {

@@ -23,7 +23,7 @@ type load struct {
 	requestTime  time.Time
 	// positionOffset is the sum of the load's exchanges: see rankExchange.
 	positionOffset int64
-	// At countTime, peerCount long lists of the first requester's generation had the slot ahead of them, requesters included.
+	// At countTime, peerCount long lists of the first requester's cohort had the slot ahead of them, requesters included.
 	peerCount int
 	countTime time.Time
 	// queueEntries is empty unless the load is queued.
@@ -98,7 +98,7 @@ func (c *cache) loadBlock(target *slot, isShared bool) (*block, error) {
 		sizeBytes, _ = c.computeReadAheadLocked(len(target.load.requesters), target.load.getPriority())
 		end, firstIndex, endIndex := c.findFreeRangeLocked(mvcc.KeyRange{Start: keyRange.Start, End: first.rangeEnd})
 		keyRange.End, absorbable = end, c.slots[firstIndex:endIndex]
-		if len(absorbable) == 0 && mvcc.CompareEnds(first.readAheadEnd, end) < 0 && c.countListsLocked(target, anyGeneration) <= 1 {
+		if len(absorbable) == 0 && mvcc.CompareEnds(first.readAheadEnd, end) < 0 && c.countListsLocked(target, anyCohort) <= 1 {
 			// Nobody needs the keys after a page whose successor goes to another member.
 			keyRange.End = first.readAheadEnd
 		}

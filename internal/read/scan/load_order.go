@@ -30,21 +30,21 @@ const (
 )
 
 func (c *cache) countPeersLocked(target *slot, now time.Time) {
-	target.load.peerCount, target.load.countTime = c.countListsLocked(target, target.load.getGeneration()), now
+	target.load.peerCount, target.load.countTime = c.countListsLocked(target, target.load.getCohort()), now
 }
 
-// countListsLocked counts the lists of generation and of the priority of its load, or all for anyGeneration, that have target ahead of them.
-func (c *cache) countListsLocked(target *slot, generation int64) (listCount int) {
+// countListsLocked counts the lists of cohort and of the priority of its load, or all for anyCohort, that have target ahead of them.
+func (c *cache) countListsLocked(target *slot, cohort int64) (listCount int) {
 	priority := target.load.getPriority()
 	for list := range c.visitPositionsLocked {
-		if (generation == anyGeneration || generation == list.generation && priority == list.priority) && !list.isUncertain && target.isAheadOf(list.remaining) {
+		if (cohort == anyCohort || cohort == list.cohort && priority == list.priority) && !list.isUncertain && target.isAheadOf(list.remaining) {
 			listCount++
 		}
 	}
 	return listCount
 }
 
-func (l *load) getGeneration() int64 { return l.requesters[0].position.generation }
+func (l *load) getCohort() int64 { return l.requesters[0].position.cohort }
 
 // findTopRequester returns the first requester of the highest priority and weight.
 func (l *load) findTopRequester() *cursor {
@@ -59,14 +59,14 @@ func (l *load) getGroup() sharing.Group {
 	return sharing.Group{SharerCount: len(l.requesters), FollowerCount: max(l.peerCount-len(l.requesters), 0)}
 }
 
-// computeDeadline returns a value of startedLoadCount. A short list, or one of an older generation, waits for no follower.
+// computeDeadline returns a value of startedLoadCount. A short list, or one of an older cohort, waits for no follower.
 func (l *load) computeDeadline(now time.Time) int64 {
 	if now.Sub(l.requestTime) >= maxLoadDelay {
 		return l.requestIndex
 	}
 	followerDelay := l.getGroup().ComputeDelay()
 	for _, requester := range l.requesters {
-		if !requester.position.isLong || requester.position.generation < l.getGeneration() {
+		if !requester.position.isLong || requester.position.cohort < l.getCohort() {
 			followerDelay = 0
 		}
 	}
@@ -126,8 +126,8 @@ func (c *cache) canStartEarlyLocked(pending *load) bool {
 
 // wouldDelayThrottledListLocked reports whether a list at least as old as that of pending waits for the send rate.
 func (c *cache) wouldDelayThrottledListLocked(pending *load) bool {
-	for generation := range c.throttledCounts {
-		if generation <= pending.getGeneration() {
+	for cohort := range c.throttledCounts {
+		if cohort <= pending.getCohort() {
 			return true
 		}
 	}
@@ -222,22 +222,22 @@ func (c *cache) startLoads() {
 	c.startLoadsLocked()
 }
 
-// waitToSend waits until the scheduler's rates allow sizeBytes of a list of generation.
-func (c *cache) waitToSend(ctx context.Context, class admission.Class, client budget.ClientID, generation int64, sizeBytes int) error {
+// waitToSend waits until the scheduler's rates allow sizeBytes of a list of cohort.
+func (c *cache) waitToSend(ctx context.Context, class admission.Class, client budget.ClientID, cohort int64, sizeBytes int) error {
 	scheduler := c.scanner.scheduler
 	if scheduler.TrySend(class, sizeBytes) {
 		return nil
 	}
-	c.addThrottledCount(generation, 1)
-	defer c.addThrottledCount(generation, -1)
+	c.addThrottledCount(cohort, 1)
+	defer c.addThrottledCount(cohort, -1)
 	return scheduler.WaitToSend(ctx, class, client, sizeBytes)
 }
 
-func (c *cache) addThrottledCount(generation int64, delta int) {
+func (c *cache) addThrottledCount(cohort int64, delta int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.throttledCounts[generation] += delta; c.throttledCounts[generation] == 0 {
-		delete(c.throttledCounts, generation)
+	if c.throttledCounts[cohort] += delta; c.throttledCounts[cohort] == 0 {
+		delete(c.throttledCounts, cohort)
 		c.startLoadsLocked()
 	}
 }

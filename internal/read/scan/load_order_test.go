@@ -37,9 +37,9 @@ func (f *fixture) addRunningLoads(delta int) {
 	cache.startLoadsLocked()
 }
 
-func TestOnlyLongListsOfOneGenerationWaitForFollowers(t *testing.T) {
-	newRequester := func(isLong bool, generation int64) *cursor {
-		return &cursor{position: listPosition{isLong: isLong, generation: generation}}
+func TestOnlyLongListsOfOneCohortWaitForFollowers(t *testing.T) {
+	newRequester := func(isLong bool, cohort int64) *cursor {
+		return &cursor{position: listPosition{isLong: isLong, cohort: cohort}}
 	}
 	requestTime, peer := time.Now(), newRequester(true, 5)
 	computeDelay := func(elapsed time.Duration, others ...*cursor) int64 {
@@ -49,18 +49,18 @@ func TestOnlyLongListsOfOneGenerationWaitForFollowers(t *testing.T) {
 	require.Positive(t, computeDelay(0, peer))
 	require.Equal(t, 4*computeDelay(0, peer), computeDelay(0), "twice the followers and half the sharers")
 	require.Zero(t, computeDelay(0, peer, peer), "no follower")
-	require.Zero(t, computeDelay(0, newRequester(false, noGeneration)), "a short list")
+	require.Zero(t, computeDelay(0, newRequester(false, noCohort)), "a short list")
 	require.Zero(t, computeDelay(0, newRequester(true, 1)), "an older list")
 	require.Zero(t, computeDelay(maxLoadDelay))
 }
 
 func TestYoungerThrottledListsDeferNoLoad(t *testing.T) {
 	cache := newFixture(t, fixtureOptions{}).scanner.cache
-	pending := &load{requesters: []*cursor{{position: listPosition{isLong: true, generation: 5}}}}
-	for generation, canStart := range map[int64]bool{4: false, 5: false, 6: true, noGeneration: true} {
-		cache.addThrottledCount(generation, 1)
-		require.Equal(t, canStart, cache.canStartEarlyLocked(pending), "generation %d", generation)
-		cache.addThrottledCount(generation, -1)
+	pending := &load{requesters: []*cursor{{position: listPosition{isLong: true, cohort: 5}}}}
+	for cohort, canStart := range map[int64]bool{4: false, 5: false, 6: true, noCohort: true} {
+		cache.addThrottledCount(cohort, 1)
+		require.Equal(t, canStart, cache.canStartEarlyLocked(pending), "cohort %d", cohort)
+		cache.addThrottledCount(cohort, -1)
 	}
 }
 

@@ -19,24 +19,24 @@ type watcherLoad struct {
 
 // startLoad sets w.load until the first events of query are cached, or known to be compacted.
 func (s *Stream) startLoad(w *watcher, query history.Query, values history.ValueSelection) {
-	load := &watcherLoad{history.Load{Query: query, Generation: s.selectGeneration(w, query.From.Revision), Requester: s.transport, Values: values}, w}
+	load := &watcherLoad{history.Load{Query: query, Cohort: s.selectCohort(w, query.From.Revision), Requester: s.transport, Values: values}, w}
 	load.OnDone, w.load = load.notifySender, load
 	s.hub.history.StartLoad(&load.Load)
 }
 
-func (s *Stream) selectGeneration(w *watcher, revision mvcc.Revision) history.Generation {
+func (s *Stream) selectCohort(w *watcher, revision mvcc.Revision) history.Cohort {
 	// Within a large revision, the stream's other watchers wait for the load too.
 	if w.isLiveAt(revision) || s.large != nil && len(s.watchers) > 1 {
 		return history.Live
 	}
 	switch backlogCount := s.round.revision + 1 - revision; w.catchUpLoadCount {
 	case 0:
-		w.catchUpGeneration = s.hub.history.JoinGeneration(history.Sparse, backlogCount)
+		w.catchUpCohort = s.hub.history.JoinCohort(history.Sparse, backlogCount)
 	case maxSparseLoadCount:
-		w.catchUpGeneration = s.hub.history.JoinGeneration(history.Dense, backlogCount)
+		w.catchUpCohort = s.hub.history.JoinCohort(history.Dense, backlogCount)
 	}
 	w.catchUpLoadCount = min(w.catchUpLoadCount, maxSparseLoadCount) + 1
-	return w.catchUpGeneration
+	return w.catchUpCohort
 }
 
 func (l *watcherLoad) notifySender() {

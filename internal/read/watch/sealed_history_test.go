@@ -226,7 +226,7 @@ func TestRangeBlockOfANewerWatchServesAnOlderOne(t *testing.T) {
 	f.waitUntilSealed(eventCount * 9 / 10)
 	keys := mvcc.KeyRange{Start: []byte("17/"), End: []byte("170")}
 	query := history.Query{Keys: &keys, Filter: history.Filter{IncludesPrevious: true}, From: mvcc.Sequence{Revision: compactedRevision}, Last: mvcc.AtRevision(compactedRevision)}
-	newer, done := &history.Load{Query: query, Generation: f.hub.history.JoinGeneration(history.Sparse, 1), Values: history.CacheableValues}, make(chan struct{})
+	newer, done := &history.Load{Query: query, Cohort: f.hub.history.JoinCohort(history.Sparse, 1), Values: history.CacheableValues}, make(chan struct{})
 	newer.CompactedRevision, newer.OnDone = compactedRevision, func() { close(done) }
 	f.hub.history.StartLoad(newer)
 	<-done

@@ -29,8 +29,8 @@ type watcher struct {
 	filter         history.Filter
 	// load is not nil while the watcher waits for one.
 	load *watcherLoad
-	// catchUpGeneration is valid while catchUpLoadCount is positive.
-	catchUpGeneration history.Generation
+	// catchUpCohort is valid while catchUpLoadCount is positive.
+	catchUpCohort history.Cohort
 
 	// The cursor, protected by stream.mutex. Every undelivered matching event up
 	// to the published revision is in [next, last], and no event of next.Revision

@@ -153,7 +153,7 @@ func (r *clusterRecorder) recordIdentity(identity protocol.Identity) (err error)
 		r.record = next
 	}
 	r.record.Barrier = recovery.AdvanceRecordedBarrier(next.Barrier, known)
-	if identity.RivalClusterID != 0 {
+	if identity.OlderClusterID != 0 {
 		r.forgetVotersEntry()
 		r.record.Barrier = raftlog.EntryID{}
 	}

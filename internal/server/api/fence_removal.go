@@ -5,7 +5,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // checkFenceRemoval lets only `levee migrate` remove the fence of a cutover, because `etcdctl alarm disarm` removes every alarm that it has listed.

@@ -13,8 +13,8 @@ import (
 
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
+	"levee.example/levee/internal/write/changes"
 )
 
 func (s *Server) getFollowMethods() []Method {

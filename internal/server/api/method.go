@@ -112,11 +112,11 @@ func (s *Server) newMethod(fullName string, kind rpc.MethodKind, class methodCla
 		HasLargeStack: class == readClass,
 		SendsEvents:   class == watchClass,
 		// A client keeps its watches on one stream, and its lease renewals on another.
-		IsPrepaid:         kind == rpc.Bidirectional,
-		GetDiversionError: s.getDiversionFunction(fullName),
-		MapError:          func(err error) error { return convertError(err, class) },
-		GetOutcome:        func(err error) activity.Outcome { return classifyOutcome(fullName, kind, err) },
-		Handle:            func(stream *rpc.Stream) error { return serve(stream) },
+		IsReservedPerConnection: kind == rpc.Bidirectional,
+		GetDiversionError:       s.getDiversionFunction(fullName),
+		MapError:                func(err error) error { return convertError(err, class) },
+		GetOutcome:              func(err error) activity.Outcome { return classifyOutcome(fullName, kind, err) },
+		Handle:                  func(stream *rpc.Stream) error { return serve(stream) },
 	}}
 }
 

@@ -14,8 +14,8 @@ import (
 
 	"levee.example/levee/internal/server/rpc"
 	"levee.example/levee/internal/tenant"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
+	"levee.example/levee/internal/write/changes"
 )
 
 // This file decides what a following or fenced cluster answers. A method that it does not name is refused.

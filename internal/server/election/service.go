@@ -37,7 +37,7 @@ func (s *Service) GetMethods() []api.Method {
 	// The release of a lock is never refused for other writes.
 	short.CheckBacklog = nil
 	// Waiting calls take resident memory, so they cannot keep out the write that would end their wait.
-	waiting.Kind, waiting.IsPrepaid, waiting.Pools.Streams, waiting.Pools.IdleStreams = rpc.Unary, false, waiting.Pools.IdleStreams, nil
+	waiting.Kind, waiting.IsReservedPerConnection, waiting.Pools.Streams, waiting.Pools.IdleStreams = rpc.Unary, false, waiting.Pools.IdleStreams, nil
 	streaming := waiting
 	streaming.Kind = rpc.ServerStreaming
 	return []api.Method{

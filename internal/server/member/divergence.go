@@ -11,8 +11,8 @@ import (
 	"levee.example/levee/internal/server/rpc"
 	"levee.example/levee/internal/storage/datadir"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
+	"levee.example/levee/internal/write/changes"
 )
 
 func (m *Member) addDivergenceRemedy(err error) error {

@@ -101,7 +101,7 @@ func (s *Server) admitConnection(socket net.Conn, endpoint *Endpoint) {
 		_ = socket.Close()
 		return
 	}
-	clientID, sizeBytes := budget.ClientID(s.lastClientID.Add(1)), connectionBytes+s.prepaidBytes
+	clientID, sizeBytes := budget.ClientID(s.lastClientID.Add(1)), connectionBytes+s.methodReservationBytes
 	outputBytes := getUnixOutputCharge(socket)
 	usesTLS := endpoint.TLSConfig != nil && (!endpoint.AcceptsPlaintext || startsWithTLS(rawSocket))
 	if usesTLS {
@@ -114,10 +114,10 @@ func (s *Server) admitConnection(socket net.Conn, endpoint *Endpoint) {
 		reservation = s.reserveConnection(clientID, sizeBytes+outputBytes)
 	}
 	isOnReserve := reservation == nil
-	var greeting string
+	var protocolPreface string
 	if isOnReserve {
-		if greeting = peekInput(rawSocket); !isGRPCGreeting(greeting) {
-			reservation = s.reserveProbeConnection(clientID, sizeBytes+outputBytes, greeting != "")
+		if protocolPreface = peekInput(rawSocket); !isGRPCProtocolPreface(protocolPreface) {
+			reservation = s.reserveProbeConnection(clientID, sizeBytes+outputBytes, protocolPreface != "")
 		}
 	}
 	if reservation == nil {
@@ -138,7 +138,7 @@ func (s *Server) admitConnection(socket net.Conn, endpoint *Endpoint) {
 		buffers: charge{reservation: s.options.Plan.WriteBuffers.NewReservation(clientID)},
 	}
 	connection.isOnReserve.Store(isOnReserve)
-	if greeting != "" {
+	if protocolPreface != "" {
 		connection.markProbe()
 	}
 	if usesTLS {
@@ -209,9 +209,9 @@ func (s *Server) reserveConnection(clientID budget.ClientID, sizeBytes int64) *b
 
 var errNoDescriptor = errors.New("clients use their whole share of the limit of open files (ulimit -n)")
 
-// isGRPCGreeting recognizes HTTP/2's preface, and a TLS ClientHello whose ALPN extension has only "h2".
+// isGRPCProtocolPreface recognizes HTTP/2's preface, and a TLS ClientHello whose ALPN extension has only "h2".
 // Refusing these at once keeps reconnecting clients from displacing the probes on the reserve.
-func isGRPCGreeting(input string) bool {
+func isGRPCProtocolPreface(input string) bool {
 	return strings.HasPrefix(input, http2Prefix) || strings.Contains(input, "\x00\x10\x00\x05\x00\x03\x02h2")
 }
 

@@ -89,8 +89,8 @@ type connection struct {
 	writes             writeQueue
 	streamLimit        streamLimit
 	renewalStreamCount int
-	// usedPrepayments holds the methods whose prepaid stream is open.
-	usedPrepayments []*servedMethod
+	// usedMethodReservations holds the methods whose stream with IsReservedPerConnection is open.
+	usedMethodReservations []*servedMethod
 	// isWriteBlocked means that the last sweep found a write of the transport on a stalled socket, and isWriteDetached that it keeps no buffer of a call.
 	isWriteBlocked, isWriteDetached bool
 	// httpCalls holds the running calls of an HTTP connection.
@@ -186,11 +186,11 @@ func (c *connection) Close() error {
 		stream.resumeIfWakingLocked()
 	}
 	c.resizeReceiveBufferLocked(minReceiveBufferBytes)
-	c.memory.resident.releaseForGood()
-	c.memory.buffers.releaseForGood()
+	c.memory.resident.closeReservation()
+	c.memory.buffers.closeReservation()
 	c.mutex.Unlock()
 	if opening := c.openingRequests.Load(); opening != nil {
-		opening.releaseForGood()
+		opening.closeReservation()
 	}
 	c.readerWakeup.Notify()
 	c.server.removeConnection(c)

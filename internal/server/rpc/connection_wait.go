@@ -38,7 +38,7 @@ func (s *Server) reserveAfterEviction(clientID budget.ClientID, sizeBytes int64)
 func (s *Server) areConnectionsBlockedByCalls() bool {
 	pool := s.options.Plan.Connections
 	return pool.IsContended() && pool.HasRoomBesideResidents(connectionBytes) &&
-		(pool.HasBlockedWaiter() || pool.GetAvailableBytes() < connectionBytes+s.prepaidBytes+tlsBytes)
+		(pool.HasBlockedWaiter() || pool.GetAvailableBytes() < connectionBytes+s.methodReservationBytes+tlsBytes)
 }
 
 // LeaveReserve moves the call's connection from the reserve for probes to Plan.Connections, and must precede the

@@ -103,10 +103,10 @@ func (o *openingRequests) recordGoAway() {
 	o.removed.Notify()
 }
 
-// releaseForGood follows the close of the connection.
-func (o *openingRequests) releaseForGood() {
+// closeReservation follows the close of the connection.
+func (o *openingRequests) closeReservation() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.memory.releaseForGood()
+	o.memory.closeReservation()
 	o.removed.Notify()
 }

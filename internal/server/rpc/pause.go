@@ -115,5 +115,5 @@ func (c *connection) getMaxPauseDelayLocked() time.Duration {
 // behind a receive buffer that is at least half full. Its delay is at most the time for which that has been so.
 func (c *connection) mayHideRenewalsLocked(unreadBytes int64) bool {
 	bufferBytes := c.receiveBuffer.sizeBytes
-	return (len(c.usedPrepayments) > 0 || c.renewalStreamCount > 0) && bufferBytes > 0 && 2*socketOverheadFactor*unreadBytes >= bufferBytes
+	return (len(c.usedMethodReservations) > 0 || c.renewalStreamCount > 0) && bufferBytes > 0 && 2*socketOverheadFactor*unreadBytes >= bufferBytes
 }

@@ -119,7 +119,7 @@ func (c *connection) measurePause(readBytes int64) time.Duration {
 func runWithPausingReader(t *testing.T, test func(*testing.T, *connection)) {
 	reader := startServer(t, echoMessage).newDetachedConnection(t)
 	reader.server.ctx, reader.server.pauseTimeout = t.Context(), maxPauseDelay
-	reader.usedPrepayments, reader.receiveBuffer.sizeBytes = []*servedMethod{{}}, minReceiveBufferBytes
+	reader.usedMethodReservations, reader.receiveBuffer.sizeBytes = []*servedMethod{{}}, minReceiveBufferBytes
 	reader.transport.Store(&transport{})
 	synctest.Test(t, func(t *testing.T) { test(t, reader) })
 }
@@ -143,7 +143,7 @@ func TestWaitingWritesDelayRenewalsOnlyBriefly(t *testing.T) {
 func TestReaderWithAStreamDoesNotPauseBehindAFullReceiveBuffer(t *testing.T) {
 	client := &connection{receiveBuffer: receiveBuffer{sizeBytes: minReceiveBufferBytes}}
 	require.False(t, client.mayHideRenewalsLocked(minReceiveBufferBytes))
-	client.usedPrepayments = []*servedMethod{{}}
+	client.usedMethodReservations = []*servedMethod{{}}
 	require.False(t, client.mayHideRenewalsLocked(100))
 	require.True(t, client.mayHideRenewalsLocked(minReceiveBufferBytes/2))
 }

@@ -11,20 +11,20 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
-// admitWithGreeting passes a connection to the server once greeting has arrived. A listener of Serve would delay a silent one.
-func admitWithGreeting(t *testing.T, server fixture, greeting string) (client net.Conn) {
+// admitWithProtocolPreface passes a connection to the server once protocolPreface has arrived. A listener of Serve would delay a silent one.
+func admitWithProtocolPreface(t *testing.T, server fixture, protocolPreface string) (client net.Conn) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, listener.Close()) }()
 	server.address = listener.Addr().String()
 	client = server.dialTCP(t)
-	_, err = io.WriteString(client, greeting)
+	_, err = io.WriteString(client, protocolPreface)
 	require.NoError(t, err)
 	socket, err := listener.AcceptTCP()
 	require.NoError(t, err)
 	rawSocket, err := socket.SyscallConn()
 	require.NoError(t, err)
-	waitUntil(t, func() bool { return peekInput(rawSocket) == greeting })
+	waitUntil(t, func() bool { return peekInput(rawSocket) == protocolPreface })
 	server.server.admitConnection(socket, &Endpoint{ServesGRPC: true, HTTPHandler: http.NotFoundHandler()})
 	return client
 }
@@ -45,9 +45,9 @@ func TestSilentConnectionsDoNotDisplaceAProbeThatHasBegun(t *testing.T) {
 	defer everything.Release()
 	remainder, _ := server.plan.ProbeConnections.TryReserve(0, server.plan.ProbeConnections.GetLimitBytes()-2*connectionBytes)
 	defer remainder.Release()
-	probe := admitWithGreeting(t, server, probeRequestLine)
+	probe := admitWithProtocolPreface(t, server, probeRequestLine)
 	for range 3 {
-		admitWithGreeting(t, server, "")
+		admitWithProtocolPreface(t, server, "")
 	}
 	require.EqualValues(t, 2, server.plan.ProbeConnections.GetStatus().RefusalCount)
 	requireProbeCompletes(t, probe)
@@ -55,7 +55,7 @@ func TestSilentConnectionsDoNotDisplaceAProbeThatHasBegun(t *testing.T) {
 
 func TestProbeThatHasBegunIsIdleOnlyAfterTheProbeDuration(t *testing.T) {
 	server := startServer(t, echoMessage)
-	admitWithGreeting(t, server, probeRequestLine)
+	admitWithProtocolPreface(t, server, probeRequestLine)
 	waitUntil(t, server.server.getConnections()[0].isProbe)
 	server.server.sweepCount.Add(int64(unusedTimeout/sweepInterval) + 1)
 	server.server.closeIdleConnections()

@@ -24,7 +24,7 @@ func startRenewalServer(t *testing.T) fixture {
 	writePools.Streams = budget.NewPool("writes", 1<<30)
 	server := NewServer(Options{Plan: plan, MaxMessageBytes: maxMessageBytes, Logger: slog.New(slog.DiscardHandler), StallTimeout: testTimeout},
 		[]Method{
-			{FullName: methodName, Kind: Bidirectional, Pools: plan.Renewals, IsPrepaid: true, Handle: waitForEnd},
+			{FullName: methodName, Kind: Bidirectional, Pools: plan.Renewals, IsReservedPerConnection: true, Handle: waitForEnd},
 			{FullName: pacedMethodName, Kind: Unary, Pools: writePools, Handle: waitForEnd},
 		})
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
@@ -69,7 +69,7 @@ func TestOpenStreamsDoNotExhaustTheStreamLimit(t *testing.T) {
 	}
 }
 
-func TestRenewalStreamCountsAfterThePrepaidOneHasEnded(t *testing.T) {
+func TestRenewalStreamCountsAfterTheConnectionsReservedOneHasEnded(t *testing.T) {
 	server := startRenewalServer(t)
 	client := server.dialUnread(t)
 	firstID, secondID := client.openStream(), client.openStream()
@@ -79,7 +79,7 @@ func TestRenewalStreamCountsAfterThePrepaidOneHasEnded(t *testing.T) {
 	waitUntil(t, func() bool {
 		accepted.mutex.Lock()
 		defer accepted.mutex.Unlock()
-		return len(accepted.usedPrepayments) == 0
+		return len(accepted.usedMethodReservations) == 0
 	})
 	accepted.waitUntilLocked(t, func() bool { return accepted.getMaxPauseDelayLocked() == maxRenewalPauseDelay })
 	require.NoError(t, client.WriteRSTStream(secondID, http2.ErrCodeCancel))

@@ -42,8 +42,8 @@ func (c *charge) tryResize(sizeBytes int64) bool {
 	return true
 }
 
-// releaseForGood makes each later tryResize succeed without an effect.
-func (c *charge) releaseForGood() {
+// closeReservation makes each later tryResize succeed without an effect.
+func (c *charge) closeReservation() {
 	c.tryResize(0)
 	c.isReleased = true
 }
@@ -61,8 +61,8 @@ type streamMemory struct {
 	pausedInput charge
 	// idleReservation replaces fixedBytes for a stream that can become idle. It is from RequestPools.IdleStreams.
 	idleReservation *budget.Reservation
-	// isPrepaid means that the connection's reservation covers streamBytes.
-	isPrepaid bool
+	// isReservedPerConnection means that the connection's reservation covers streamBytes.
+	isReservedPerConnection bool
 	// isRenewalStream means that connection.renewalStreamCount includes the stream.
 	isRenewalStream bool
 	// isPreempted means that the memory went to another client, and that the stream is ending as a refused one.
@@ -134,8 +134,8 @@ func (s *Stream) needsIdleMemory() bool {
 
 func (s *Stream) tryReserveIdleMemoryLocked() (isReserved bool) {
 	connection, memory := s.connection, &s.memory
-	sizeBytes, isPrepaid := memory.fixedBytes, s.method.IsPrepaid && !slices.Contains(connection.usedPrepayments, s.method)
-	if isPrepaid {
+	sizeBytes, isReservedPerConnection := memory.fixedBytes, s.method.IsReservedPerConnection && !slices.Contains(connection.usedMethodReservations, s.method)
+	if isReservedPerConnection {
 		sizeBytes -= streamBytes
 	}
 	if sizeBytes > 0 {
@@ -143,8 +143,8 @@ func (s *Stream) tryReserveIdleMemoryLocked() (isReserved bool) {
 			return false
 		}
 	}
-	if memory.fixedBytes, memory.isPrepaid = 0, isPrepaid; isPrepaid {
-		connection.usedPrepayments = append(connection.usedPrepayments, s.method)
+	if memory.fixedBytes, memory.isReservedPerConnection = 0, isReservedPerConnection; isReservedPerConnection {
+		connection.usedMethodReservations = append(connection.usedMethodReservations, s.method)
 	}
 	if memory.isRenewalStream = s.method.isRenewal; memory.isRenewalStream {
 		connection.renewalStreamCount++
@@ -213,14 +213,14 @@ func (s *Stream) tryResizePausedInputLocked(sizeBytes int64) bool {
 func (s *Stream) releaseMemoryLocked() {
 	memory := &s.memory
 	s.setWritePhaseLocked(writeUncounted)
-	memory.releaseForGood()
-	memory.pausedInput.releaseForGood()
+	memory.closeReservation()
+	memory.pausedInput.closeReservation()
 	memory.idleReservation.Release()
-	if memory.isPrepaid {
-		s.connection.usedPrepayments = slices.DeleteFunc(s.connection.usedPrepayments, func(method *servedMethod) bool { return method == s.method })
+	if memory.isReservedPerConnection {
+		s.connection.usedMethodReservations = slices.DeleteFunc(s.connection.usedMethodReservations, func(method *servedMethod) bool { return method == s.method })
 	}
 	if memory.isRenewalStream {
 		s.connection.renewalStreamCount--
 	}
-	memory.isPrepaid, memory.isRenewalStream = false, false
+	memory.isReservedPerConnection, memory.isRenewalStream = false, false
 }

@@ -9,7 +9,7 @@ import (
 
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/backup/objectstore"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // DenySnapshotCopy makes Extract assume that a copy of the snapshot does not fit on the disk.

@@ -17,8 +17,8 @@ import (
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/backup/objectstore"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot"
+	"levee.example/levee/internal/write/changes"
 )
 
 // maxDirtyBytes is the part of a download that may wait in the page cache before its write starts.
@@ -144,7 +144,7 @@ func (c *catalog) selectSnapshot(point Point) (Snapshot, error) {
 // replaySegments works on a copy of the snapshot if the disk has room for that, because that is faster.
 func replaySegments(ctx context.Context, options ExtractOptions, archive *catalog, base Snapshot, outputPath string) (err error) {
 	directory := filepath.Dir(outputPath)
-	highest, err := newPlayer(options, archive, base, directory).readHighestRevision(ctx)
+	highest, err := newArchiveReplayer(options, archive, base, directory).readHighestRevision(ctx)
 	if err != nil {
 		return err
 	}
@@ -155,7 +155,7 @@ func replaySegments(ctx context.Context, options ExtractOptions, archive *catalo
 	defer func() { err = errors.Join(err, content.Close()) }()
 	basePath, leaseIndexes := filepath.Join(directory, "snapshot"), map[mvcc.LeaseID]segmentIndex{}
 	var playErr error
-	var player *player
+	var archiveReplayer *archiveReplayer
 	var snapshotTTLs provisionalTTLs
 	replay := snapshot.ReplayOptions{
 		BackupPath: basePath, BackupRevision: base.Revision, OutputPath: outputPath, HighestRevision: highest,
@@ -165,17 +165,17 @@ func replaySegments(ctx context.Context, options ExtractOptions, archive *catalo
 			snapshotTTLs.addAppliedChange(changes.Change{Kind: changes.SetLease, Lease: id, TTLSeconds: ttlSeconds}, 0)
 		},
 		ReadChanges: func(ctx context.Context, apply func(changes.Change) error) (revision mvcc.Revision, _ error) {
-			player = newPlayer(options, archive, base, directory)
-			player.leaseIndexes, leaseIndexes = leaseIndexes, player.leaseIndexes
-			player.provisionalTTLs, snapshotTTLs = snapshotTTLs, provisionalTTLs{}
+			archiveReplayer = newArchiveReplayer(options, archive, base, directory)
+			archiveReplayer.leaseIndexes, leaseIndexes = leaseIndexes, archiveReplayer.leaseIndexes
+			archiveReplayer.provisionalTTLs, snapshotTTLs = snapshotTTLs, provisionalTTLs{}
 			if playErr = os.RemoveAll(basePath); playErr == nil {
-				revision, playErr = player.playSegments(ctx, apply)
+				revision, playErr = archiveReplayer.playSegments(ctx, apply)
 			}
 			return revision, playErr
 		},
-		AddSkippedRevokes: func(revokes snapshot.PossibleRevokes) { player.skippedRevokes.addTo(revokes) },
+		AddSkippedRevokes: func(revokes snapshot.PossibleRevokes) { archiveReplayer.skippedRevokes.addTo(revokes) },
 		RemoveDisprovedRevokes: func(ctx context.Context, revokes snapshot.PossibleRevokes) error {
-			playErr = player.removeDisprovedRevokes(ctx, revokes)
+			playErr = archiveReplayer.removeDisprovedRevokes(ctx, revokes)
 			return playErr
 		},
 	}

@@ -1,7 +1,7 @@
 package backup
 
 import (
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // inferOutage sets the OutageTime of a segment of release 0.4.0 that has users or tenants and spans more than maxSettingsAge.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/transfer/backup/objectstore"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 func TestUntimedUsersOfRelease040MakeALongSegmentAnOutage(t *testing.T) {
@@ -39,7 +39,7 @@ func TestUntimedUsersOfRelease040MakeALongSegmentAnOutage(t *testing.T) {
 		require.NoError(t, file.Close())
 
 		for seconds, isRefused := range map[int64]bool{103: false, 110: test.isOutage} {
-			p := newPlayer(ExtractOptions{Point: Point{Time: getTime(seconds)}}, &catalog{}, Snapshot{firstIndex: 1, Revision: 5}, "")
+			p := newArchiveReplayer(ExtractOptions{Point: Point{Time: getTime(seconds)}}, &catalog{}, Snapshot{firstIndex: 1, Revision: 5}, "")
 			p.previous = previous
 			err = readSegment(t.Context(), store, t.TempDir(), 2, func(s *segment) error { return p.readTimeMarks(s, true) })
 			if isRefused {

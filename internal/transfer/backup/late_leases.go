@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // playLateLeases applies the TTLs and owners of the restored keys' leases from the segments after the Point.
-func (p *player) playLateLeases(ctx context.Context, apply func(changes.Change) error) error {
+func (p *archiveReplayer) playLateLeases(ctx context.Context, apply func(changes.Change) error) error {
 	for len(p.lateLeaseIDs) > 0 && p.previous.getCompleteRevision() < p.revision && p.previous.Index < p.archive.getLastIndex() {
 		err := readSegment(ctx, p.Store, p.directory, p.previous.Index+1, func(s *segment) error {
 			if s.ChainIndex != p.previous.ChainIndex {

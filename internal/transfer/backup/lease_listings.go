@@ -2,7 +2,7 @@ package backup
 
 import (
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // leaseEvidence lets a reader tell the deletions of a revoke from others. It is the source of segmentRecord.ConfirmedRevision.

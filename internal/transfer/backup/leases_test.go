@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 func TestOutageDuringAListingDelaysNoLaterOne(t *testing.T) {

@@ -5,15 +5,15 @@ import (
 	"maps"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot"
+	"levee.example/levee/internal/write/changes"
 )
 
 // maxLookaheadSegmentCount limits the search for a listing of leases. Listings are at most a minute apart, and release 0.4.0 records none.
 const maxLookaheadSegmentCount = 128
 
 // removeDisprovedRevokes implements snapshot.ReplayOptions.RemoveDisprovedRevokes. It follows playSegments.
-func (p *player) removeDisprovedRevokes(ctx context.Context, revokes snapshot.PossibleRevokes) error {
+func (p *archiveReplayer) removeDisprovedRevokes(ctx context.Context, revokes snapshot.PossibleRevokes) error {
 	undecided := maps.Clone(revokes)
 	decideRevoke := func(id mvcc.LeaseID, existenceRevision mvcc.Revision) {
 		if revision, isUndecided := undecided[id]; isUndecided && revision <= existenceRevision {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
+	"levee.example/levee/internal/write/changes"
 )
 
 // maxProvisionalLookahead limits the search for a final TTL, because a lease can also be granted with the provisional one.
@@ -57,7 +57,7 @@ func (t *provisionalTTLs) applyFinalTTL(change changes.Change, index segmentInde
 }
 
 // playFinalTTLs replaces the provisional TTLs with those from the segments after the Point. No segment before firstIndex has a change after the Point.
-func (p *player) playFinalTTLs(ctx context.Context, firstIndex segmentIndex, apply func(changes.Change) error) error {
+func (p *archiveReplayer) playFinalTTLs(ctx context.Context, firstIndex segmentIndex, apply func(changes.Change) error) error {
 	var deadline time.Time
 	t, lastIndex := &p.provisionalTTLs, p.archive.getLastIndex()
 	for index := firstIndex; index <= lastIndex && len(t.leaseIndexes) > 0; index++ {

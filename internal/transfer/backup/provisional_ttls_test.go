@@ -9,7 +9,7 @@ import (
 
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/backup"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 func TestEarlierPointOfAStandbysArchiveHasTheFinalTTLs(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/backup/objectstore"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // timeMark is a linearizable read that returned Revision at Time.

@@ -15,8 +15,8 @@ import (
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
+	"levee.example/levee/internal/write/changes"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"levee.example/levee/internal/base/wait"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // maxPollInterval separates the reads of leases, users, roles and tenants, however rarely segments are uploaded.

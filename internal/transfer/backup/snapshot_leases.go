@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot"
+	"levee.example/levee/internal/write/changes"
 )
 
 // snapshotLeases has the leases of a snapshot, and leaseTable.listingCount after its download.
@@ -42,7 +42,7 @@ func (s *session) removeSnapshotLeasesLocked() error {
 	return nil
 }
 
-// skippedRevokes finds the leases that may have been revoked before the snapshot. The player skips the deletions that the
+// skippedRevokes finds the leases that may have been revoked before the snapshot. The archiveReplayer skips the deletions that the
 // snapshot has already, but applies each SetLease between them, because a read can be ahead of the watch.
 type skippedRevokes struct {
 	lastDeletionRevision mvcc.Revision
@@ -51,7 +51,7 @@ type skippedRevokes struct {
 }
 
 // trackSkippedRevokes must get each change before it is applied or skipped.
-func (p *player) trackSkippedRevokes(change changes.Change) {
+func (p *archiveReplayer) trackSkippedRevokes(change changes.Change) {
 	if p.revision > p.base.Revision || change.IsEvent() && change.Revision > p.base.Revision {
 		return
 	}

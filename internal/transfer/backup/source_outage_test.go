@@ -12,7 +12,7 @@ import (
 
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/transfer/backup"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // textDetector sets isFound at a write that contains text.

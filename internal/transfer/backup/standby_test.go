@@ -17,8 +17,8 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/backup"
 	"levee.example/levee/internal/transfer/backup/objectstore"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
+	"levee.example/levee/internal/write/changes"
 )
 
 func TestArchiveOfAStandbyReplacesAProvisionalTTL(t *testing.T) {

@@ -17,7 +17,7 @@ func TestMarkOfASlowReadCoversNoLaterTime(t *testing.T) {
 		{StartTime: getTime(900), Time: getTime(901), Revision: 5}, slowRead, {StartTime: getTime(6100), Time: getTime(6101), Revision: 300},
 	}}}
 	for milliseconds, expectedErr := range map[int64]error{1100: nil, 5000: ErrNotArchived, 6050: ErrNotArchived} {
-		p := newPlayer(ExtractOptions{Point: Point{Time: getTime(milliseconds)}}, &catalog{}, Snapshot{}, "")
+		p := newArchiveReplayer(ExtractOptions{Point: Point{Time: getTime(milliseconds)}}, &catalog{}, Snapshot{}, "")
 		require.ErrorIs(t, p.readTimeMarks(s, true), expectedErr, milliseconds)
 		require.Equal(t, mvcc.Revision(5), p.target)
 	}
@@ -42,7 +42,7 @@ func TestTimeOmitsAtMostATenthOfASecond(t *testing.T) {
 		s := &segment{segmentRecord: segmentRecord{EndTime: getTime(7000), TimeMarks: []timeMark{
 			{StartTime: getTime(1000), Time: getTime(1001), Revision: 5, IsStandby: test.isStandby}, {StartTime: getTime(6100), Time: getTime(6101), Revision: 300},
 		}}}
-		p := newPlayer(ExtractOptions{Point: Point{Time: getTime(test.pointMilliseconds)}}, &catalog{}, test.base, "")
+		p := newArchiveReplayer(ExtractOptions{Point: Point{Time: getTime(test.pointMilliseconds)}}, &catalog{}, test.base, "")
 		require.ErrorIs(t, p.readTimeMarks(s, true), test.expectedErr, name)
 	}
 }

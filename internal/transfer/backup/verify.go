@@ -11,8 +11,8 @@ import (
 
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/transfer/backup/objectstore"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot"
+	"levee.example/levee/internal/write/changes"
 )
 
 // Interval is consecutive revisions that an archive can reproduce.

@@ -11,8 +11,8 @@ import (
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
+	"levee.example/levee/internal/write/changes"
 )
 
 func (c *connection) readAuthStatus(ctx context.Context) (*pb.AuthStatusResponse, error) {

@@ -21,8 +21,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/base/wait"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot"
+	"levee.example/levee/internal/write/changes"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 const (

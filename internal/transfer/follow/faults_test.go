@@ -13,8 +13,8 @@ import (
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
+	"levee.example/levee/internal/write/changes"
 )
 
 func restartMember(m *membertest.Member) {

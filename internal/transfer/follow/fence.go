@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // fence is a CORRUPT alarm in the source, under which it rejects every write, deletion, compaction, lease grant and lease expiry.

@@ -19,7 +19,7 @@ import (
 
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // connectTimeout limits the first calls of a command, so that a wrong address or certificate is an error.

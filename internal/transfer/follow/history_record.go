@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // This file maintains changes.Status.SourceHistoryID. A source that went back and then compacted has the same snapshot as one that

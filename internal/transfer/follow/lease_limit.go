@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // evictionDivisor is the fraction of the target's limit that one eviction of listed leases may remove.

@@ -12,7 +12,7 @@ import (
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 	"levee.example/levee/internal/write/lease"
 )
 

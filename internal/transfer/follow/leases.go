@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
+	"levee.example/levee/internal/write/changes"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // expiringLeaseServer lists lease 7, and has removed it before its TTL is read.

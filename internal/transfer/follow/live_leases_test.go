@@ -9,7 +9,7 @@ import (
 
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/tools/exposition"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 func TestPromotionKeepsALeaseThatALaterSessionHasListed(t *testing.T) {

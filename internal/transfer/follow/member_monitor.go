@@ -18,7 +18,7 @@ import (
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // memberMonitor proves that the members of an etcd cluster have stopped. It keeps a watch open on each endpoint, because a stopping

@@ -9,8 +9,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/tools/exposition"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
+	"levee.example/levee/internal/write/changes"
 )
 
 func (p *clusterPair) grantLeaseWithKeys(ttlSeconds int64, keys ...string) clientv3.LeaseID {

@@ -28,7 +28,7 @@ import (
 	"levee.example/levee/internal/server/election/v3electionpb"
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/tenant"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // refusalPattern matches the errors of a cluster that is not primary.

@@ -12,7 +12,7 @@ import (
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 const (

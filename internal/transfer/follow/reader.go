@@ -13,7 +13,7 @@ import (
 
 	"levee.example/levee/internal/base/wait"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // Reader reads the snapshots and changes of a live Levee cluster. Each call continues on another member after a

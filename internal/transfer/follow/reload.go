@@ -17,8 +17,8 @@ import (
 
 	"levee.example/levee/internal/base/diskio"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
+	"levee.example/levee/internal/write/changes"
 )
 
 // quotaOverheadBytes is what a target's quota counts for a version besides its key and its compressed value. See docs/internals/space.md.

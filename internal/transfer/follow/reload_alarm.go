@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/base/wait"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // maxDisarmCount allows for several members, each of which can raise its alarm late.

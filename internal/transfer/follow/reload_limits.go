@@ -7,8 +7,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
+	"levee.example/levee/internal/write/changes"
 )
 
 // targetLimits is what a member admits regardless of its free space.

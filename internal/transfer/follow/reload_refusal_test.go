@@ -15,8 +15,8 @@ import (
 
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
+	"levee.example/levee/internal/write/changes"
 	"levee.example/levee/internal/write/lease"
 )
 

@@ -18,8 +18,8 @@ import (
 
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
+	"levee.example/levee/internal/write/changes"
 )
 
 // putRandomValues writes keyCount incompressible values of 100,000 bytes, and returns the last revision.

@@ -17,9 +17,9 @@ import (
 	"google.golang.org/grpc"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
+	"levee.example/levee/internal/write/changes"
 )
 
 // leafBudgetDivisor is the fraction of the memory budget that one leaf of etcd's database may have.

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // lowestKey is the first possible key. As the end of a range, it means that the range has no end.

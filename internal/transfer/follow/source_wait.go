@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"levee.example/levee/internal/base/wait"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // identifySourceUnlessPromoted sets m.source. The source may be stopped by a cutover that still runs, so the wait for it ends once

@@ -21,9 +21,9 @@ import (
 
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
 	"levee.example/levee/internal/transfer/snapshot"
+	"levee.example/levee/internal/write/changes"
 )
 
 // listenSilently returns the URL of a socket that accepts connections and never answers, like a paused member's.

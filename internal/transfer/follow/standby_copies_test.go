@@ -7,8 +7,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot"
+	"levee.example/levee/internal/write/changes"
 )
 
 func TestCopiesOfAStandbyHaveAllOfARevokeOrNone(t *testing.T) {

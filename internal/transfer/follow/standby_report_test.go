@@ -12,8 +12,8 @@ import (
 
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
+	"levee.example/levee/internal/write/changes"
 )
 
 func (p *clusterPair) waitForTargetStatus(isExpected func(changes.Status) bool) {

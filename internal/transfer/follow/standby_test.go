@@ -23,9 +23,9 @@ import (
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/server/member/membertest"
 	"levee.example/levee/internal/tenant"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
 	"levee.example/levee/internal/transfer/snapshot"
+	"levee.example/levee/internal/write/changes"
 )
 
 func newOptions(t *testing.T, source, target *membertest.Member) follow.CutoverOptions {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // uncommittedAbortTimeout is how long a cutover that has not set isCommitted waits for the target before it removes its fence.

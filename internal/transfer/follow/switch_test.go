@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"levee.example/levee/internal/server/member/membertest"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/follow"
+	"levee.example/levee/internal/write/changes"
 )
 
 // interruptStop runs a cutover that gets a signal during its stop command.

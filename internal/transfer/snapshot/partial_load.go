@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
+	"levee.example/levee/internal/write/changes"
 )
 
 // checkNotLoading refuses the backup of a standby in the phase changes.Loading. `levee backup` of release 0.4.0 stores such backups.

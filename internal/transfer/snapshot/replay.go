@@ -16,10 +16,10 @@ import (
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
 	"levee.example/levee/internal/tenant"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/transfer/snapshot/archive"
 	"levee.example/levee/internal/transfer/snapshot/etcdfile"
 	"levee.example/levee/internal/write/apply"
+	"levee.example/levee/internal/write/changes"
 	"levee.example/levee/internal/write/lease"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
+	"levee.example/levee/internal/write/changes"
 )
 
 const (

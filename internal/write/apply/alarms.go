@@ -11,7 +11,7 @@ import (
 
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 const (

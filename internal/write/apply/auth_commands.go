@@ -2,7 +2,7 @@ package apply
 
 import (
 	"levee.example/levee/internal/auth"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // ChangesAuth reports whether command can change the users, the roles or whether Auth is enabled. It is true for a malformed command.

@@ -11,7 +11,7 @@ import (
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // commandFollow holds a changes.Request with a compressed batch.

@@ -7,7 +7,7 @@ import (
 	"levee.example/levee/internal/base/version"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/storage/raftlog"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 	"levee.example/levee/internal/write/lease"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // A following cluster gets the deletions of a revoke at once, and the removal of its lease only after the next listing. It cannot tell those

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // stagedPutMarker precedes the change in the record of a changes.StagePut. No changes.KeyList starts with it.

@@ -12,9 +12,9 @@ import (
 	"levee.example/levee/internal/auth"
 	"levee.example/levee/internal/replication/capacity"
 	"levee.example/levee/internal/replication/consensus"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/apply/applytest"
+	"levee.example/levee/internal/write/changes"
 	"levee.example/levee/internal/write/execute"
 )
 

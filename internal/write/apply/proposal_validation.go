@@ -2,7 +2,7 @@ package apply
 
 import (
 	"levee.example/levee/internal/tenant"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // ValidateProposal returns the error of apply's decoder for command, which would stop every member once it is committed.

@@ -18,9 +18,9 @@ import (
 	"levee.example/levee/internal/resource/fairqueue"
 	"levee.example/levee/internal/storage/mvcc"
 	"levee.example/levee/internal/tenant"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
 	"levee.example/levee/internal/write/apply/applytest"
+	"levee.example/levee/internal/write/changes"
 	"levee.example/levee/internal/write/execute"
 	"levee.example/levee/internal/write/lease"
 )

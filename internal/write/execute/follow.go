@@ -12,8 +12,8 @@ import (
 	"levee.example/levee/internal/replication/consensus"
 	"levee.example/levee/internal/resource/budget"
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
 	"levee.example/levee/internal/write/apply"
+	"levee.example/levee/internal/write/changes"
 	"levee.example/levee/internal/write/lease"
 )
 

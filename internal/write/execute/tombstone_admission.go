@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 // admitTombstones applies the limits of a Put's key to each key that batch deletes and that is not live. Unlike a

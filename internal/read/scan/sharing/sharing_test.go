@@ -7,24 +7,24 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestGenerationsDivideListsByAge(t *testing.T) {
-	var assigned Generations
+func TestCohortsDivideListsByAge(t *testing.T) {
+	var assigned Cohorts
 	now := time.Now()
-	first := assigned.AssignGeneration(100, now)
-	require.Equal(t, first, assigned.AssignGeneration(90, now))
-	require.Equal(t, first, assigned.AssignGeneration(200, now.Add(generationDuration-1)))
+	first := assigned.AssignCohort(100, now)
+	require.Equal(t, first, assigned.AssignCohort(90, now))
+	require.Equal(t, first, assigned.AssignCohort(200, now.Add(cohortDuration-1)))
 
-	now = now.Add(generationDuration)
-	require.Equal(t, first, assigned.AssignGeneration(150, now), "a page of an old list starts no generation")
-	second := assigned.AssignGeneration(300, now)
+	now = now.Add(cohortDuration)
+	require.Equal(t, first, assigned.AssignCohort(150, now), "a page of an old list starts no cohort")
+	second := assigned.AssignCohort(300, now)
 	require.Greater(t, second, first)
-	require.Equal(t, second, assigned.AssignGeneration(201, now))
-	require.Equal(t, first, assigned.AssignGeneration(200, now))
+	require.Equal(t, second, assigned.AssignCohort(201, now))
+	require.Equal(t, first, assigned.AssignCohort(200, now))
 
-	for revision := range int64(maxGenerationCount) {
-		now = now.Add(generationDuration)
-		assigned.AssignGeneration(1000+revision, now)
+	for revision := range int64(maxCohortCount) {
+		now = now.Add(cohortDuration)
+		assigned.AssignCohort(1000+revision, now)
 	}
-	require.Len(t, assigned.firstRevisions, maxGenerationCount)
-	require.Zero(t, assigned.AssignGeneration(300, now))
+	require.Len(t, assigned.firstRevisions, maxCohortCount)
+	require.Zero(t, assigned.AssignCohort(300, now))
 }

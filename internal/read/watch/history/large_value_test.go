@@ -22,14 +22,14 @@ func loadFirstLargeEvent(t *testing.T, limit budget.DataLimit) (cacheBytes int64
 	reader := NewReader(Options{Store: limitedStore{f.Store, limit}, Cache: budget.NewFixedCache(256 << 10), Scheduler: admission.NewScheduler(2)}, firstRevision+2)
 	done := make(chan struct{})
 	load := &Load{
-		Query:      Query{Keys: &mvcc.KeyRange{}, From: mvcc.Sequence{Revision: firstRevision}, Last: mvcc.AtRevision(firstRevision + 1)},
-		Generation: reader.JoinGeneration(Dense, 2), OnDone: func() { close(done) },
+		Query:  Query{Keys: &mvcc.KeyRange{}, From: mvcc.Sequence{Revision: firstRevision}, Last: mvcc.AtRevision(firstRevision + 1)},
+		Cohort: reader.JoinCohort(Dense, 2), OnDone: func() { close(done) },
 	}
 	reader.StartLoad(load)
 	<-done
 	load.Release()
 	// The only worker serves this load after the read-ahead of the first.
-	repeated := &Load{Query: load.Query, Generation: load.Generation, OnDone: func() { close(done) }}
+	repeated := &Load{Query: load.Query, Cohort: load.Cohort, OnDone: func() { close(done) }}
 	done = make(chan struct{})
 	reader.StartLoad(repeated)
 	<-done

@@ -33,7 +33,7 @@ type Requester interface {
 type Load struct {
 	// When the load is done, From has advanced over events that the query does not select.
 	Query
-	Generation Generation
+	Cohort Cohort
 	// Requester may be nil.
 	Requester Requester
 	// OnDone is called once, unless the load is canceled. It must not block.
@@ -59,8 +59,8 @@ func (l *Load) identifyRequester() (fairqueue.Tenant, budget.ClientID) {
 
 // StartLoad takes over load until its OnDone is called. Its Query must not be empty.
 func (r *Reader) StartLoad(load *Load) {
-	entry := queueEntry{load, load.From, load.Last.Revision, load.Generation, computeRangeHash(load.Keys)}
-	if load.Generation == Live {
+	entry := queueEntry{load, load.From, load.Last.Revision, load.Cohort, computeRangeHash(load.Keys)}
+	if load.Cohort == Live {
 		r.liveLoader.queue.addEntries(entry)
 	} else {
 		r.getCatchUpLoaders(load).addEntries(r, entry)
@@ -69,7 +69,7 @@ func (r *Reader) StartLoad(load *Load) {
 
 // CancelLoad lets the loader drop load. Its OnDone may still be called.
 func (r *Reader) CancelLoad(load *Load) {
-	if load.isCanceled.Store(true); load.Generation == Live {
+	if load.isCanceled.Store(true); load.Cohort == Live {
 		r.liveLoader.queue.recordCancellation()
 	} else {
 		// The queue of ranges is short, and drops a canceled load when it selects one.
@@ -84,7 +84,7 @@ func (r *Reader) VisitBatches(ctx context.Context, query Query, limitBytes int, 
 		var load *Load
 		if err = ctx.Err(); err == nil && needsLoad {
 			done := make(chan struct{})
-			load = &Load{Query: query, Generation: Live, Values: AllValues, OnDone: func() { close(done) }}
+			load = &Load{Query: query, Cohort: Live, Values: AllValues, OnDone: func() { close(done) }}
 			r.StartLoad(load)
 			<-done
 			query.From, err = load.From, load.Err

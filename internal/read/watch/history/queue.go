@@ -15,7 +15,7 @@ type queueEntry struct {
 	// from replaces load.From while the load waits.
 	from         mvcc.Sequence
 	lastRevision mvcc.Revision
-	generation   Generation
+	cohort       Cohort
 	keyHash      keyHash
 }
 
@@ -29,8 +29,8 @@ type queue struct {
 	entries []queueEntry
 	// canceledCount counts the cancellations since dropCanceledLocked.
 	canceledCount int
-	// nextGeneration is the lowest that has not had its turn.
-	nextGeneration Generation
+	// nextCohort is the lowest that has not had its turn.
+	nextCohort Cohort
 }
 
 func (q *queue) addEntries(entries ...queueEntry) {
@@ -64,14 +64,14 @@ func (q *queue) takeEntries(taken []queueEntry, isRelated func(selected, other *
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for ; len(q.entries) > 0; q.dropCanceledLocked() {
-		if selected = q.entries[0]; selected.generation != Live {
-			// The difference wraps around for the generations that have had their turn.
+		if selected = q.entries[0]; selected.cohort != Live {
+			// The difference wraps around for the cohorts that have had their turn.
 			selected = slices.MinFunc(q.entries, func(a, b queueEntry) int {
-				return cmp.Or(cmp.Compare(a.generation-q.nextGeneration, b.generation-q.nextGeneration), a.from.Compare(b.from))
+				return cmp.Or(cmp.Compare(a.cohort-q.nextCohort, b.cohort-q.nextCohort), a.from.Compare(b.from))
 			})
 		}
 		if !selected.load.isCanceled.Load() {
-			q.nextGeneration = selected.generation + 1
+			q.nextCohort = selected.cohort + 1
 			return selected, q.removeEntriesLocked(taken, func(entry *queueEntry) bool { return isRelated(&selected, entry) })
 		}
 	}

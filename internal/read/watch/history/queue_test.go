@@ -11,16 +11,16 @@ import (
 
 func TestQueueOrder(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		generations                  []Generation
+		cohorts                      []Cohort
 		revisions, expectedRevisions []mvcc.Revision
 	}{
-		"live loads in order of arrival":         {[]Generation{Live, Live, Live}, []mvcc.Revision{30, 10, 20}, []mvcc.Revision{30, 10, 20}},
-		"a watcher that fell behind comes first": {[]Generation{3, 3, 3}, []mvcc.Revision{30, 20, 10}, []mvcc.Revision{10, 20, 30}},
-		"generations take turns":                 {[]Generation{3, 3, 5, 5}, []mvcc.Revision{40, 30, 20, 10}, []mvcc.Revision{30, 10, 40, 20}},
+		"live loads in order of arrival":         {[]Cohort{Live, Live, Live}, []mvcc.Revision{30, 10, 20}, []mvcc.Revision{30, 10, 20}},
+		"a watcher that fell behind comes first": {[]Cohort{3, 3, 3}, []mvcc.Revision{30, 20, 10}, []mvcc.Revision{10, 20, 30}},
+		"cohorts take turns":                     {[]Cohort{3, 3, 5, 5}, []mvcc.Revision{40, 30, 20, 10}, []mvcc.Revision{30, 10, 40, 20}},
 	} {
 		q := queue{wakeup: wait.NewSignal()}
-		for index, generation := range testCase.generations {
-			q.addEntries(queueEntry{load: new(Load), from: mvcc.Sequence{Revision: testCase.revisions[index]}, generation: generation})
+		for index, cohort := range testCase.cohorts {
+			q.addEntries(queueEntry{load: new(Load), from: mvcc.Sequence{Revision: testCase.revisions[index]}, cohort: cohort})
 		}
 		isRelated := func(_, _ *queueEntry) bool { return true }
 		var revisions []mvcc.Revision

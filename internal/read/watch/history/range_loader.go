@@ -98,7 +98,7 @@ func (w *worker) serveRange(selected queueEntry) {
 		w.siblings.pass.queue.addEntries(w.entries...)
 		return
 	}
-	r.recordServedRevisions(selected.generation, (end.Revision-selected.from.Revision)/mvcc.Revision(1+w.queue.getLength()))
+	r.recordServedRevisions(selected.cohort, (end.Revision-selected.from.Revision)/mvcc.Revision(1+w.queue.getLength()))
 	doneCount := advanceEntries(b, w.entries)
 	w.finishLoads(getLoads(w.entries[:doneCount]), nil)
 	w.siblings.addEntries(r, w.entries[doneCount:]...)

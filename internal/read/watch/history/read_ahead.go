@@ -44,7 +44,7 @@ func (w *worker) readAhead(b *block, loads []*Load) {
 			return
 		}
 		_, first = next.getExtent()
-		if w.reader.isOversized(next) || next.readAheadGeneration.Swap(uint64(w.generation)) == uint64(w.generation) {
+		if w.reader.isOversized(next) || next.readAheadCohort.Swap(uint64(w.cohort)) == uint64(w.cohort) {
 			next.unpin()
 		} else {
 			w.startEncoding(next, loads)

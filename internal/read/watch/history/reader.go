@@ -72,7 +72,7 @@ type Reader struct {
 	liveLoader      loader
 	// catchUpLoaders has the loaders of each priority, so that none waits for the grants of a lower one.
 	catchUpLoaders             [fairqueue.High - fairqueue.Low + 1]catchUpLoaders
-	generationCounters         [densityCount]generationCounter
+	cohortCounters             [densityCount]cohortCounter
 	loadedEvents, loadedValues prometheus.Counter
 	previousValues             previousValues
 

@@ -60,7 +60,7 @@ func (s *simulation) startWatcher(keys mvcc.KeyRange, revision mvcc.Revision, on
 	if keys.IsSingleKey() {
 		density = Sparse
 	}
-	query, generation, eventCount := Query{Keys: &keys, From: mvcc.Sequence{Revision: revision}, Last: mvcc.AtRevision(lastRevision)}, s.JoinGeneration(density, lastRevision+1-revision), 0
+	query, cohort, eventCount := Query{Keys: &keys, From: mvcc.Sequence{Revision: revision}, Last: mvcc.AtRevision(lastRevision)}, s.JoinCohort(density, lastRevision+1-revision), 0
 	var readCachedEvents func()
 	readCachedEvents = func() {
 		var batch Batch
@@ -75,7 +75,7 @@ func (s *simulation) startWatcher(keys mvcc.KeyRange, revision mvcc.Revision, on
 			s.watchers.Done()
 			return
 		}
-		load := &Load{Query: query, Generation: generation}
+		load := &Load{Query: query, Cohort: cohort}
 		load.OnDone = func() {
 			defer load.Release()
 			query = load.Query
@@ -156,13 +156,13 @@ func TestSparseWatcherDoesNotWaitForADensePass(t *testing.T) {
 }
 
 // The older watcher needs the same block again and again, like a client that is too slow for the cache.
-func TestEndlessGenerationStarvesNoLaterOne(t *testing.T) {
+func TestEndlessCohortStarvesNoLaterOne(t *testing.T) {
 	t.Parallel()
 	s, isLaterDone := newSimulation(t), false
-	generation := s.JoinGeneration(Dense, 0)
+	cohort := s.JoinCohort(Dense, 0)
 	var repeatLoad func(remainingCount int)
 	repeatLoad = func(remainingCount int) {
-		load := &Load{Query: Query{Keys: &mvcc.KeyRange{}, From: mvcc.Sequence{Revision: firstRevision}, Last: mvcc.AtRevision(firstRevision)}, Generation: generation}
+		load := &Load{Query: Query{Keys: &mvcc.KeyRange{}, From: mvcc.Sequence{Revision: firstRevision}, Last: mvcc.AtRevision(firstRevision)}, Cohort: cohort}
 		load.OnDone = func() {
 			defer load.Release()
 			if !isLaterDone && assert.Positive(t, remainingCount) {
@@ -183,7 +183,7 @@ func TestCanceledLoadsDoNotAccumulate(t *testing.T) {
 	s.runWatchers(func() {
 		s.startWatcher(mvcc.KeyRange{}, firstRevision, func(eventCount int) { assert.Equal(t, revisionCount, eventCount) })
 		for range 1000 {
-			load := &Load{Query: Query{Keys: &mvcc.KeyRange{}, From: mvcc.Sequence{Revision: firstRevision}, Last: mvcc.AtRevision(lastRevision)}, Generation: 1}
+			load := &Load{Query: Query{Keys: &mvcc.KeyRange{}, From: mvcc.Sequence{Revision: firstRevision}, Last: mvcc.AtRevision(lastRevision)}, Cohort: 1}
 			load.OnDone = load.Release
 			s.StartLoad(load)
 			s.CancelLoad(load)

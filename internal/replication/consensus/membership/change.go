@@ -34,7 +34,7 @@ const (
 	ChangeUpgrade ChangeKind = "upgrade"
 	// ChangeAdmit gives the members Change.AdmittedIDs the epoch Change.Epoch.
 	ChangeAdmit ChangeKind = "admit"
-	// ChangeStop stops every member, because the cluster is a second one beside Change.RivalClusterID.
+	// ChangeStop stops every member, because the cluster is a second one beside Change.OlderClusterID.
 	ChangeStop ChangeKind = "stop"
 	// ChangeSuspend suspends a restored cluster, because Change.OtherClusterID serves beside it. It requires version.Format4.
 	ChangeSuspend ChangeKind = "suspend"
@@ -62,10 +62,10 @@ type Change struct {
 	// RevisionFloor, if positive, makes the state machine raise its revision to at least this value. Read it with State.GetRevisionBump.
 	RevisionFloor int64    `json:"revisionFloor,omitempty"`
 	AdmittedIDs   []NodeID `json:"admittedIDs,omitempty"`
-	// TokenHash in a ChangeUpgrade, BranchTime in a ChangeAdmit and RivalClusterID in a ChangeStop set those fields of the State.
+	// TokenHash in a ChangeUpgrade, BranchTime in a ChangeAdmit and OlderClusterID in a ChangeStop set those fields of the State.
 	TokenHash      uint64 `json:"tokenHash,omitempty"`
 	BranchTime     int64  `json:"branchTime,omitempty"`
-	RivalClusterID uint64 `json:"rivalClusterID,omitempty"`
+	OlderClusterID uint64 `json:"rivalClusterID,omitempty"`
 	// OtherClusterID is the subject of a ChangeSuspend or a ChangeReplace.
 	OtherClusterID uint64 `json:"otherClusterID,omitempty"`
 	// Epoch is the entry that holds the change. It is set when that entry is decoded.
@@ -92,7 +92,7 @@ func (s State) Apply(change Change) (State, error) {
 		return s.addMember(change.Member)
 	}
 	if change.Kind == ChangeStop {
-		s.RivalClusterID = change.RivalClusterID
+		s.OlderClusterID = change.OlderClusterID
 		return s, nil
 	}
 	if change.Kind == ChangeSuspend {

@@ -39,8 +39,8 @@ type State struct {
 	// BranchTime is when the cluster was founded, or a sole voter last elected itself from an unverified disk.
 	// It is in microseconds since 1970, and zero before Format3.
 	BranchTime int64 `json:"branchTime,omitempty"`
-	// RivalClusterID is non-zero after a ChangeStop.
-	RivalClusterID uint64 `json:"rivalClusterID,omitempty"`
+	// OlderClusterID is non-zero after a ChangeStop.
+	OlderClusterID uint64 `json:"rivalClusterID,omitempty"`
 	// NeedsRevisionBump is true if the Initialize change must raise the revision, because clients may have used an earlier cluster.
 	NeedsRevisionBump bool `json:"needsRevisionBump,omitempty"`
 	// Format is zero until it is first raised. Read it with GetFormat.

@@ -39,8 +39,8 @@ type Identity struct {
 	DiscardedThrough raftlog.EntryID `json:"discardedThrough,omitzero"`
 	// HadForceFlag is true if the last start had --force-new-cluster. The next start then ignores that flag.
 	HadForceFlag bool `json:"hadForceFlag,omitempty"`
-	// RivalClusterID is non-zero after a SecondClusterError.
-	RivalClusterID uint64 `json:"rivalClusterID,omitempty"`
+	// OlderClusterID is non-zero after a SecondClusterError.
+	OlderClusterID uint64 `json:"rivalClusterID,omitempty"`
 	// RemovedID is the ID that this member had adopted, and lost before it had any data. NodeID is then zero.
 	RemovedID NodeID `json:"removedID,omitempty"`
 	// IsGrowthRefused is true if every start since a Verified one has had a Config.RecordDefect. A sole voter has then added no other.
@@ -127,8 +127,8 @@ func (b Bootstrap) GetInitialState() membership.State {
 	return b.Initial
 }
 
-// findFoundingObstacle returns the evidence that the empty data directory is a mistake, with its remedy, or "".
-func (b Bootstrap) findFoundingObstacle() string {
+// checkBootstrapPreconditions returns the evidence that the empty data directory is a mistake, with its remedy, or "".
+func (b Bootstrap) checkBootstrapPreconditions() string {
 	voterCount := len(b.FormerVoters) + 1
 	if b.LeftoverWitness != nil {
 		voterCount = max(voterCount, int(b.LeftoverWitness.VoterCount))
@@ -157,7 +157,7 @@ func describeRecordDefect(ambiguity, defect string) string {
 }
 
 // MayFoundCluster reports whether the flags allow founding a cluster, and nothing shows that it would be a mistake.
-func (b Bootstrap) MayFoundCluster() bool { return b.IsNew && b.findFoundingObstacle() == "" }
+func (b Bootstrap) MayFoundCluster() bool { return b.IsNew && b.checkBootstrapPreconditions() == "" }
 
 // isOwnCluster reports whether the cluster known, as member id has described it, can be this member's.
 func (b Bootstrap) isOwnCluster(self membership.Member, id NodeID, known membership.State) bool {
@@ -220,7 +220,7 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 	}
 	// A member that has applied a ChangeStop counts as one that has exited.
 	descriptions = maps.Clone(descriptions)
-	maps.DeleteFunc(descriptions, func(_ NodeID, description Description) bool { return description.Known.RivalClusterID != 0 })
+	maps.DeleteFunc(descriptions, func(_ NodeID, description Description) bool { return description.Known.OlderClusterID != 0 })
 	newest, initial := b.chooseDescription(self, descriptions), b.GetInitialState()
 	for _, id := range sortedKeys(descriptions) {
 		description := descriptions[id]
@@ -236,7 +236,7 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 			different = append(different, b.Initial.DescribeMember(member.ID))
 		}
 	}
-	obstacle := b.findFoundingObstacle()
+	failedPrecondition := b.checkBootstrapPreconditions()
 	_, isMember := newest.Known.GetMemberByPeerURL(b.PeerURLs)
 	switch {
 	case b.RemovedID != 0 && newest.IsLeader && !isMember:
@@ -255,9 +255,9 @@ func (b Bootstrap) ChooseIdentity(descriptions map[NodeID]Description, isFinal b
 		return nil, "waiting for a member of an existing cluster to answer at the URLs of --initial-cluster; " +
 			"founding a cluster needs a data directory that no member or unfinished restore has used, and --initial-cluster-state=new", nil
 	case b.DataDirectoryMismatch != "" && isFinal && len(silent) == 0:
-		return nil, "", errors.New(obstacle)
-	case obstacle != "":
-		return nil, obstacle, nil
+		return nil, "", errors.New(failedPrecondition)
+	case failedPrecondition != "":
+		return nil, failedPrecondition, nil
 	case len(different) > 0:
 		return nil, fmt.Sprintf("waiting for %s to use the same --initial-cluster and --initial-cluster-token as this member",
 			strings.Join(different, ", ")), nil

@@ -43,7 +43,7 @@ func TestEmptyMemberPrefersTheRestoredClusterToItsSuspendedPredecessor(t *testin
 func TestEmptyMemberTreatsAMemberOfAStoppedClusterAsSilent(t *testing.T) {
 	cores := newHandshakeCores(t, "ab", "", 2)
 	stopped := cores['b'].known
-	stopped.Index, stopped.RivalClusterID = 100, 1
+	stopped.Index, stopped.OlderClusterID = 100, 1
 	bootstrap := Bootstrap{Initial: cores['a'].known, PeerURLs: []string{"http://a.invalid:1"}, IsNew: true}
 	identity, reason, err := bootstrap.ChooseIdentity(map[NodeID]Description{cores['b'].id: {Known: stopped, IsLeader: true}}, true)
 	require.NoError(t, err)

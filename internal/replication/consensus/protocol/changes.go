@@ -206,9 +206,9 @@ func (c *Core) checkChange(change membership.Change) error {
 	}
 	member, _ := c.cluster.GetMember(change.Member.ID)
 	switch {
-	case change.Kind == membership.ChangeStop && c.cluster.RestoreID != 0 && change.RivalClusterID != c.cluster.ClusterID:
+	case change.Kind == membership.ChangeStop && c.cluster.RestoreID != 0 && change.OlderClusterID != c.cluster.ClusterID:
 		// A member of release 0.3.0 requests this while it has received none of the cluster's writes.
-		return fmt.Errorf("the restored cluster may have writes, and does not stop for cluster %x", change.RivalClusterID)
+		return fmt.Errorf("the restored cluster may have writes, and does not stop for cluster %x", change.OlderClusterID)
 	case change.Kind == membership.ChangeDemote && !c.shouldDemote(member.ID):
 		return fmt.Errorf("member %s has answered, or another voter is unhealthy", member.ID)
 	case change.Kind == membership.ChangeReinstate && !member.IsDemoted:

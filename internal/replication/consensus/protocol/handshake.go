@@ -128,7 +128,7 @@ func (c *Core) CheckClusterID(peer Credentials) error {
 func (c *Core) AuthorizePeer(peer Credentials) error {
 	isSoleVoter := c.isSoleVoter() && c.enforcesRule(ruleSecondCluster)
 	err := c.CheckClusterID(peer)
-	if (isSoleVoter && c.confirmRivalCluster(peer) && (err != nil || c.hasElectedItself())) || (err != nil && c.confirmSecondCluster(peer)) {
+	if (isSoleVoter && c.confirmOlderCluster(peer) && (err != nil || c.hasElectedItself())) || (err != nil && c.confirmSecondCluster(peer)) {
 		return c.stopSecondCluster(peer)
 	}
 	if err != nil {
@@ -170,9 +170,9 @@ func (c *Core) hasElectedItself() bool {
 	return c.recovery.isVerified || c.recovery.campaign != nil || (c.known.GetFinalClusterID() == 0 && c.vote == uint64(c.id))
 }
 
-// isRivalCluster reports whether peer belongs to another cluster that was founded with the same flags,
+// isOlderCluster reports whether peer belongs to another cluster that was founded with the same flags,
 // and that the operator has not replaced with this one through a restore or --force-new-cluster.
-func (c *Core) isRivalCluster(peer Credentials) bool {
+func (c *Core) isOlderCluster(peer Credentials) bool {
 	own := newCredentials(c.id, c.known)
 	isReplaced := c.known.HasReplaced(peer.ClusterID) || (len(c.known.ReplacedClusterIDs) == 0 && c.known.LacksFounders(c.ClusterToken))
 	return peer.ClusterID != 0 && peer.ClusterID != own.ClusterID && !isReplaced &&
@@ -181,7 +181,7 @@ func (c *Core) isRivalCluster(peer Credentials) bool {
 
 func (c *Core) stopSecondCluster(peer Credentials) error {
 	if c.isSoleVoter() {
-		c.setFatalError(&SecondClusterError{RivalClusterID: peer.ClusterID})
+		c.setFatalError(&SecondClusterError{OlderClusterID: peer.ClusterID})
 	} else {
 		c.requestSecondClusterStop(peer.ClusterID)
 	}
@@ -193,7 +193,7 @@ func (c *Core) stopSecondCluster(peer Credentials) error {
 // member's cluster. Only a voter stops this member: the cluster of a forced learner is a copy, and the voters continue without it.
 func (c *Core) HandleReplacement(id NodeID, successorClusterID uint64) {
 	if c.known.IsVoter(id) {
-		c.setFatalError(&SecondClusterError{RivalClusterID: successorClusterID})
+		c.setFatalError(&SecondClusterError{OlderClusterID: successorClusterID})
 	}
 }
 
@@ -238,14 +238,14 @@ func (c *Core) findHistoryConflict(peer History) string {
 
 // SecondClusterError stops the members of a cluster whose founder another cluster expects
 // as one of its own, and a member of a cluster that --force-new-cluster has replaced.
-type SecondClusterError struct{ RivalClusterID uint64 }
+type SecondClusterError struct{ OlderClusterID uint64 }
 
 func (e *SecondClusterError) Error() string {
 	return fmt.Sprintf("other members continue as cluster %x without this member, after --force-new-cluster or because its cluster began with an empty, old or restored data directory; "+
 		"its data is left in place. Each of the two clusters may have writes that the other lacks, so keep every data directory. "+
 		"To continue with this member's data, stop both clusters and start its cluster's member with the newest log with --force-new-cluster. "+
 		"To continue with the other data, start this member with a new --data-dir",
-		e.RivalClusterID)
+		e.OlderClusterID)
 }
 
 // Unwrap returns ErrClusterMismatch.
@@ -254,6 +254,6 @@ func (*SecondClusterError) Unwrap() error { return ErrClusterMismatch }
 // RecordSecondCluster makes later starts fail with cause, so that a restart does not serve until the next handshake.
 // No other Disk method may be running.
 func (d *Disk) RecordSecondCluster(cause *SecondClusterError) error {
-	d.identity.RivalClusterID = cause.RivalClusterID
+	d.identity.OlderClusterID = cause.OlderClusterID
 	return writeIdentity(d.Identity, d.identity)
 }

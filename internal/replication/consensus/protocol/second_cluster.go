@@ -31,11 +31,11 @@ func (c *Core) confirmSecondCluster(peer Credentials) bool {
 	return c.isSecondClusterOf(peer) && c.confirmRunningMajority(peer)
 }
 
-// confirmRivalCluster reports whether this sole voter must stop for peer. A cluster without a FoundingTime
+// confirmOlderCluster reports whether this sole voter must stop for peer. A cluster without a FoundingTime
 // may be one that release 0.1.0 has forced, which left no trace of that. A minority of the replaced cluster must not stop it.
-func (c *Core) confirmRivalCluster(peer Credentials) bool {
+func (c *Core) confirmOlderCluster(peer Credentials) bool {
 	mayBeForced := c.known.GetFinalClusterID() != 0 && c.known.FoundingTime == 0
-	return c.isRivalCluster(peer) && (!mayBeForced || c.confirmRunningMajority(peer))
+	return c.isOlderCluster(peer) && (!mayBeForced || c.confirmRunningMajority(peer))
 }
 
 // confirmRunningMajority records the handshake of peer, and reports whether its cluster has a leader or a majority of recent callers.
@@ -74,18 +74,18 @@ func (c *Core) isSecondClusterOf(peer Credentials) bool {
 }
 
 // requestSecondClusterStop runs at each handshake of the older cluster, which repeats a request that has failed.
-func (c *Core) requestSecondClusterStop(rivalClusterID uint64) {
+func (c *Core) requestSecondClusterStop(olderClusterID uint64) {
 	isRequested := slices.ContainsFunc(c.changes, func(call *ChangeCall) bool { return call.change.Kind == membership.ChangeStop })
-	if !isRequested && c.known.RivalClusterID == 0 {
-		c.RequestChange(membership.Change{Kind: membership.ChangeStop, Format: version.Format3, RivalClusterID: rivalClusterID})
+	if !isRequested && c.known.OlderClusterID == 0 {
+		c.RequestChange(membership.Change{Kind: membership.ChangeStop, Format: version.Format3, OlderClusterID: olderClusterID})
 	}
 }
 
 func (c *Core) tickSecondClusterStop() {
-	if c.known.RivalClusterID == 0 {
+	if c.known.OlderClusterID == 0 {
 		return
 	}
 	if c.secondCluster.stoppingTicks++; c.secondCluster.stoppingTicks > secondClusterStopTicks {
-		c.setFatalError(&SecondClusterError{RivalClusterID: c.known.RivalClusterID})
+		c.setFatalError(&SecondClusterError{OlderClusterID: c.known.OlderClusterID})
 	}
 }

@@ -41,7 +41,7 @@ func TestRestoreAtTheURLOfARemovedVoterSuspendsNoLeader(t *testing.T) {
 }
 
 func TestLeaderRefusesToStopARestoredClusterForAnother(t *testing.T) {
-	leader, stop := newHandshakeCores(t, "a", "", 2)['a'], membership.Change{Kind: membership.ChangeStop, RivalClusterID: 1}
+	leader, stop := newHandshakeCores(t, "a", "", 2)['a'], membership.Change{Kind: membership.ChangeStop, OlderClusterID: 1}
 	require.NoError(t, leader.checkChange(stop))
 	leader.cluster.RestoreID = 9
 	require.ErrorContains(t, leader.checkChange(stop), "may have writes")

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"levee.example/levee/internal/storage/mvcc"
-	"levee.example/levee/internal/transfer/changes"
+	"levee.example/levee/internal/write/changes"
 )
 
 const (
@@ -25,8 +25,8 @@ const (
 // noTarget is the target revision while it is unknown.
 const noTarget mvcc.Revision = math.MaxInt64
 
-// player selects the changes that lead from a snapshot to a Point.
-type player struct {
+// archiveReplayer selects the changes that lead from a snapshot to a Point.
+type archiveReplayer struct {
 	ExtractOptions
 	archive   *catalog
 	base      Snapshot
@@ -51,8 +51,8 @@ type player struct {
 	isFromRelease040 bool
 }
 
-func newPlayer(options ExtractOptions, archive *catalog, base Snapshot, directory string) *player {
-	p := &player{
+func newArchiveReplayer(options ExtractOptions, archive *catalog, base Snapshot, directory string) *archiveReplayer {
+	p := &archiveReplayer{
 		ExtractOptions: options, archive: archive, base: base, directory: directory, leaseIndexes: map[mvcc.LeaseID]segmentIndex{},
 		revision: base.Revision, target: noTarget, lateLeaseIDs: map[mvcc.LeaseID]struct{}{},
 		skippedRevokes: skippedRevokes{precedingDeletionRevisions: map[mvcc.LeaseID]mvcc.Revision{}},
@@ -64,7 +64,7 @@ func newPlayer(options ExtractOptions, archive *catalog, base Snapshot, director
 }
 
 // readHighestRevision returns the highest revision in the newest snapshot and in the last intact segment.
-func (p *player) readHighestRevision(ctx context.Context) (mvcc.Revision, error) {
+func (p *archiveReplayer) readHighestRevision(ctx context.Context) (mvcc.Revision, error) {
 	highest := p.archive.getNewestSnapshot().Revision
 	for _, index := range slices.Backward(p.archive.segmentIndexes) {
 		err := readSegment(ctx, p.Store, p.directory, index, func(s *segment) error {
@@ -79,7 +79,7 @@ func (p *player) readHighestRevision(ctx context.Context) (mvcc.Revision, error)
 }
 
 // playSegments passes the changes up to the Point to apply, and returns its revision.
-func (p *player) playSegments(ctx context.Context, apply func(changes.Change) error) (mvcc.Revision, error) {
+func (p *archiveReplayer) playSegments(ctx context.Context, apply func(changes.Change) error) (mvcc.Revision, error) {
 	lastIndex := p.archive.getLastIndex()
 	var currentIndex segmentIndex
 	applyAndTrack := func(change changes.Change) error {
@@ -108,7 +108,7 @@ func (p *player) playSegments(ctx context.Context, apply func(changes.Change) er
 	return p.revision, p.playFinalTTLs(ctx, max(currentIndex, p.base.firstIndex+1), apply)
 }
 
-func (p *player) addLastRevision(err error) error {
+func (p *archiveReplayer) addLastRevision(err error) error {
 	if isArchiveDefect(err) || errors.Is(err, errChainEnded) {
 		return fmt.Errorf("%w (--revision %d is the last before it)", err, p.revision)
 	}
@@ -117,7 +117,7 @@ func (p *player) addLastRevision(err error) error {
 
 var errChainEnded = fmt.Errorf("%w: `levee backup` has missed revisions", ErrNotArchived)
 
-func (p *player) playSegment(s *segment, apply func(changes.Change) error) error {
+func (p *archiveReplayer) playSegment(s *segment, apply func(changes.Change) error) error {
 	p.provisionalTTLs.addSegment(s)
 	isAfterTime := !p.Point.Time.IsZero() && s.EndTime.After(p.Point.Time)
 	if !p.Point.Time.IsZero() && p.target == noTarget {
@@ -186,7 +186,7 @@ func isGrantedAfter(change changes.Change, revision mvcc.Revision) bool {
 }
 
 // playSettings is playSegment for a segment whose events all follow the target.
-func (p *player) playSettings(s *segment, apply func(changes.Change) error) error {
+func (p *archiveReplayer) playSettings(s *segment, apply func(changes.Change) error) error {
 	if s.Index == p.base.firstIndex || s.ChainIndex > p.base.firstIndex {
 		return nil
 	}
@@ -204,7 +204,7 @@ func (p *player) playSettings(s *segment, apply func(changes.Change) error) erro
 	})
 }
 
-func (p *player) recordLeaseChange(change changes.Change, index segmentIndex) {
+func (p *archiveReplayer) recordLeaseChange(change changes.Change, index segmentIndex) {
 	switch change.Kind {
 	case changes.SetLease:
 		p.leaseIndexes[change.Lease] = index
@@ -216,7 +216,7 @@ func (p *player) recordLeaseChange(change changes.Change, index segmentIndex) {
 }
 
 // removeLeasesBefore removes the leases that no segment from firstIndex on has set. They have ended while `levee backup` did not run.
-func (p *player) removeLeasesBefore(firstIndex segmentIndex, apply func(changes.Change) error) error {
+func (p *archiveReplayer) removeLeasesBefore(firstIndex segmentIndex, apply func(changes.Change) error) error {
 	// The state hash depends on the order.
 	for _, id := range slices.Sorted(maps.Keys(p.leaseIndexes)) {
 		if p.leaseIndexes[id] < firstIndex {
@@ -230,7 +230,7 @@ func (p *player) removeLeasesBefore(firstIndex segmentIndex, apply func(changes.
 }
 
 // readTimeMarks sets the target if s is the first segment that ends after Point.Time.
-func (p *player) readTimeMarks(s *segment, isAfterTime bool) error {
+func (p *archiveReplayer) readTimeMarks(s *segment, isAfterTime bool) error {
 	nextMark := timeMark{Time: s.EndTime, Revision: noTarget}
 	marks := s.TimeMarks
 	if s.ChainIndex > p.base.firstIndex {
@@ -264,7 +264,7 @@ func (p *player) readTimeMarks(s *segment, isAfterTime bool) error {
 }
 
 // checkOutage takes the first segment that ends after Point.Time.
-func (p *player) checkOutage(s *segment) error {
+func (p *archiveReplayer) checkOutage(s *segment) error {
 	cause := "`levee backup` did not reach the cluster"
 	if s.OutageTime.IsZero() {
 		cause = "release 0.4.0 has not recorded whether it reached the cluster"
@@ -279,7 +279,7 @@ func (p *player) checkOutage(s *segment) error {
 	return nil
 }
 
-func (p *player) checkContinuity(s *segment) error {
+func (p *archiveReplayer) checkContinuity(s *segment) error {
 	if p.previous.Index != 0 {
 		if err := s.checkFollows(p.previous); err != nil {
 			return err
