@@ -24,6 +24,8 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [What remains after the key index](key-index-plan.md)
 - [The key index: current state and history apart](key-index.md)
 - [One table of latest states](latest-table.md)
+- [The copier waits for heartbeats to be superseded](copy-lag.md)
+- [Should runs be compressed by block?](compressed-runs.md)
 
 ## Replication and recovery
 
@@ -156,6 +158,4 @@ Entries describe the code at the time of the decision. [docs/](../docs) describe
 - [Prior art: bounded-memory reads, watches and Raft logs](prior-art.md)
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Packaging and the status command](packaging.md)
-- [Should runs be compressed by block?](compressed-runs.md)
-- [The copier waits for heartbeats to be superseded](copy-lag.md)
 - [The manual's structure](manual.md)
