@@ -332,6 +332,7 @@ linters:
           files: ["**/internal/transfer/follow/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/write/changes
             - levee.example/levee/internal/base/diskio
             - levee.example/levee/internal/base/wait
             - levee.example/levee/internal/resource/budget
@@ -343,6 +344,7 @@ linters:
           files: ["**/internal/transfer/backup/**", "!$test"]
           deny: *levee
           allow:
+            - levee.example/levee/internal/write/changes
             - levee.example/levee/internal/tenant$
             - levee.example/levee/internal/base/diskio
             - levee.example/levee/internal/base/wait

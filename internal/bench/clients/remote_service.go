@@ -34,7 +34,7 @@ var errNotStarted = errors.New("neither StartControllers nor StartWatchers was c
 type JoinOptions struct {
 	// SharesProcess leaves the threads and the garbage collector as they are, because the process has other work.
 	SharesProcess bool
-	Role Role
+	Role          Role
 	// ConnectTimeout limits the wait for the coordinator to listen.
 	ConnectTimeout time.Duration
 	// Certificate is used if the run's endpoints use TLS.

@@ -29,7 +29,7 @@ const passesPerCohort = 2
 
 // cohortCounter assigns the cohorts of one Density.
 type cohortCounter struct {
-	mutex           sync.Mutex
+	mutex       sync.Mutex
 	cohortCount uint64
 	// The counts are of revisions: the longest backlog in the newest cohort, and what was served since it began.
 	backlogCount, servedCount mvcc.Revision
