@@ -146,6 +146,14 @@ func TestFixedChargesMatchMeasuredMemory(t *testing.T) {
 				require.NoError(t, err)
 			}
 			openAll(20)
+			if name == "watch" {
+				// The first watcher starts the builder of catch-up segments, which would otherwise count toward the later streams.
+				httpClient := f.newHTTPClient()
+				require.Eventually(t, func() bool {
+					families, err := exposition.FetchFamilies(t.Context(), httpClient, f.ClientURL)
+					return err == nil && families.SumSeries("levee_pool_used_bytes", "watch_segments") > 0
+				}, verifytest.Timeout, 50*time.Millisecond)
+			}
 			initialHeapBytes, initialStackBytes, initialChargedBytes := f.measureMemory()
 			openAll(count)
 			heapBytes, stackBytes, chargedBytes := f.measureMemory()
