@@ -131,6 +131,88 @@ Three of the six controllers list the Leases, which takes a second. So "90%" and
 - **`kubernetes-cloud-disk` waits for small reads.** Members 3 and 4 served no list, yet had 13 threads on disk at 50 MB/s, so they probably ran out of operations: they had the three Pod watches, and each event needs its previous value.
   The long-lived watchers and the point reads fell behind with them.
 
+## 31bf46b6 beside 0.5.0
+
+One alternating pair of each storm at full scale, on one 32-core AMD EPYC virtual machine, with the `levee-bench` of 31bf46b6. All four runs were valid, and no write failed.
+One pair does not establish a gain or a regression.
+
+```sh
+levee-bench storm production --warm-up 60s --timeout 240s --roofline=false --seed 9317 -- LEVEE serve
+levee-bench storm plain --timeout 120s --roofline=false --seed 9317 -- LEVEE serve
+```
+
+| | 0.5.0 `production` | 31bf46b6 `production` | 0.5.0 `plain` | 31bf46b6 `plain` |
+|---|--:|--:|--:|--:|
+| **Storm, s** | **129.2** | **117.8** | **54.2** | **73.0** |
+| Lists only, s | 126.5 | 117.1 | 50.2 | 66.6 |
+| Warm-up: write p50, p99, ms | 10, 19 | 11, **176** | 10, 16 | **38, 170** |
+| Warm-up: watch lag p50, p99, ms | 13, 28 | 13, **258** | 12, 22 | **49, 198** |
+| Storm: write p50, p99, ms | 35, 111 | 25, 123 | 19, 57 | 27, 87 |
+| Storm: watch lag p50, p99, ms | 47, 137 | 36, 139 | 25, 71 | 33, 106 |
+| Server cores: warm-up, storm | 7.7, 14.3 | 6.7, 14.3 | 6.6, 15.5 | 7.9, 13.9 |
+| Server CPU, s/GB: lists; with writes and watches | 3.18; 6.84 | 3.37; 6.32 | 0.98; 1.71 | 0.89; 2.03 |
+| Steal, cores: warm-up, storm | 0.1, 0.2 | 0.0, 0.1 | 0.0, 0.2 | 0.4, **3.7** |
+| Warm-up: disk reads, writes, MB/s | 26, 163 | 136, 251 | 64, 156 | 301, 350 |
+| Storm: disk reads, writes, MB/s | 875, 174 | 807, 176 | 375, 167 | 323, 169 |
+| Peak memory, MiB | 1,529 | 1,532 | 1,525 | 1,482 |
+| Peak disk use of a member, GB | 6.6 | 7.5 | 4.2 | 4.6 |
+| Load, s | 74.6 | 59.0 | 58.4 | 55.4 |
+
+Two earlier alternating pairs of `plain` at full scale ran on another machine. All four runs were valid.
+
+| | 0.5.0, first | 15a13dc1, first | 0.5.0, second | 15a13dc1, second |
+|---|--:|--:|--:|--:|
+| **Storm, s** | **56.7** | **55.5** | **62.2**, with 2.4 cores of steal | **54.5** |
+| Storm: write p99, ms | 89 | 66 | 68 | 54 |
+| Warm-up: write p50, p99, ms | 12, 34 | 43, 136 | 12, 90 | 29, 126 |
+| Peak memory, MiB | 1,515 | 1,499 | 1,516 | 1,482 |
+
+- **The write p99 of the warm-up is worse than on 0.5.0 in all four pairs.** The cause is unknown. In both warm-ups of 31bf46b6 the members read five times as much from disk and wrote 1.5 to 2.2 times as much, which suggests background work after the load. No profile confirms that.
+- **`plain` took 35% longer on 31bf46b6,** in a run with 3.7 cores of steal. The pair does not separate the steal from a regression, so it needs repeating.
+
+### Where the time goes in `production` on 31bf46b6
+
+The storm took 117.8 s, which is 1.54 times the 76.7 s of the slowest client by itself. The roofline server was not run. Neither the disk (3.5 GB to read once) nor the links (263 GB) had a limit.
+
+| Controllers, s | 50% | 90% | Last |
+|---|--:|--:|--:|
+| Arrived | 14.4 | 27.1 | 29.9 |
+| Listed | 79.5 | 105.6 | 117.1 |
+| Listed by stream | 60.4 | 89.6 | 110.5 |
+| Listed by pages | 97.4 | 107.1 | 117.1 |
+| Current | 80.9 | 108.4 | 117.8 |
+| From listed to current | 1.3 | 3.2 | 6.6 |
+
+| Members, first 108 s | 0 | 1 | 2 | 3 | 4, leader |
+|---|--:|--:|--:|--:|--:|
+| Computing: cores in user mode | 1.96 | 2.02 | 1.93 | 2.06 | 2.13 |
+| Sending and I/O: cores in the kernel | 0.86 | 0.91 | 0.87 | 0.89 | 0.98 |
+| Sent to controllers: lists, events in MB/s | 455, 52 | 515, 59 | 523, 55 | 502, 42 | 450, 96 |
+| On disk: threads | 0.87 | 0.90 | 0.86 | 0.93 | 0.98 |
+| Disk reads, writes in MB/s | 169, 37 | 176, 35 | 167, 31 | 160, 35 | 176, 35 |
+| Waiting for a core or the quota: threads | 5.12 | 5.30 | 5.19 | 5.27 | 5.56 |
+| Waiting for a list request: % of the time | 2 | 1 | 1 | 2 | 2 |
+| Open lists; of those waiting for a slot | 30.1; 0.0 | 33.5; 0.0 | 32.3; 0.0 | 41.7; 0.0 | 22.3; 0.0 |
+| Bulk work limited for CPU, disk, link: % of the time | 91, 9, 0 | 87, 13, 0 | 87, 9, 0 | 85, 9, 0 | 68, 12, 0 |
+| Whole storm: page p50, p99 in ms | 119, 2245 | 132, 2621 | 117, 2359 | 146, 3621 | 107, 1098 |
+| Whole storm: failed or refused list calls | 547 | 635 | 168 | 1592 | 94 |
+| Whole storm: disk bytes read per stored byte of values | 5.3 | 5.6 | 5.6 | 5.2 | 5.6 |
+
+The clients used 12.2 cores, and 4.3 of the 32 were idle. A page took 122 ms at p50 and 2,359 ms at p99.
+
+| Mean controller | All 300 | Last 30 |
+|---|--:|--:|
+| Paginated, slow, restarted: count | 150, 29, 0 | 26, 14, 0 |
+| Listed MB | 886 | 1225 |
+| Arrival, s | 15.1 | 13.7 |
+| Own reading, s | 3.8 | 22.5 |
+| Waiting for the list, s | 56.2 | 72.4 |
+| Catch-up, s | 1.6 | 3.1 |
+| List calls by member, s | 11 12 12 15 8 | 18 25 15 15 12 |
+| Watches by member: count | 56 55 61 42 86 | 2 2 12 7 7 |
+
+The storm is still limited by the machine's cores. The last controllers lost most to their own reading, 18.7 s more than the mean. The mean catch-up takes 1.6 s, against 11 s in the earlier run of 0.5.0 above.
+
 ## Wrong guesses
 
 - I expected the slow member's lists never to end, as on separate machines. Here they ended after 273 s, and its watches did not.
